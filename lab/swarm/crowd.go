@@ -54,7 +54,7 @@ func newCrowd(o Options, controllers []string) *crowd {
 	add := func(group int, p *standInPeer) {
 		c.peers, c.groups[group].all = append(c.peers, p), append(c.groups[group].all, p)
 	}
-	reports := map[bool]*ebbv1.GateReport{true: gateReport(replicaPool, gateRenewsEvery), false: gateReport(servingPool, gateRenewsEvery)}
+	reports := map[bool]*ebbv1.GateReport{true: gateReport(replicaPool, renewsEvery), false: gateReport(servingPool, renewsEvery)}
 	for i := range o.Gates - real.Gates {
 		r := &ebbv1.GateRecord{Id: rnd.Uint64() | 1, Addr: fmt.Sprintf("host-%d.invalid:7420", i), Pool: all[pickService(rnd, len(all))].serving, Cores: 1}
 		if k := i % 25; k >= 20 {

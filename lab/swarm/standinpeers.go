@@ -18,7 +18,8 @@ import (
 )
 
 const (
-	gateRenewsEvery, clientRenewsEvery = 500 * time.Millisecond, time.Second
+	// A client that its relay has told to relax renews half as often.
+	renewsEvery = 500 * time.Millisecond
 	// requestsPerClient is low to spare the machine. Reports hold sums and sketches, so their size hardly depends on it.
 	requestsPerClient = 1
 	// A stand-in's dispatcher is asked for plansPerSecond plans on average. Together they want twice
@@ -34,6 +35,7 @@ type standInPeer struct {
 	gate    *renew.GateLease
 	report  *ebbv1.GateReport
 	client  lease.Holder
+	relaxed bool
 	traffic *traffic
 
 	// These are read from outside: when its lease was last renewed, when that ends, and until when it may do extra work.
@@ -48,7 +50,7 @@ type traffic struct {
 	chooser  *choose.Chooser
 	meter    *meter.Client
 	terms    *choose.Compiled
-	renewals int
+	covered  time.Duration // by the clients that have renewed since the last report
 	reported mono.Time
 }
 
@@ -70,7 +72,7 @@ func (ps *standInPeers) join(core *fanout.Relay) {
 			p.hello.Gate.Session++
 		}
 		p.state, _ = core.Join(proto.CloneOf(p.hello)) // Options.Validate leaves room for all.
-		p.due, ps.byState[p.state] = ps.stepped.Add(time.Duration(ps.rnd.Int64N(int64(gateRenewsEvery)))), p
+		p.due, ps.byState[p.state] = ps.stepped.Add(time.Duration(ps.rnd.Int64N(int64(renewsEvery)))), p
 	}
 }
 
@@ -92,16 +94,20 @@ func (ps *standInPeers) step(now mono.Time, core *fanout.Relay) {
 func (ps *standInPeers) renewal(now mono.Time, p *standInPeer) *ebbv1.Renewal {
 	if p.gate != nil {
 		m := p.gate.Renewal(now)
-		m.GateReport, p.due = p.report, now.Add(gateRenewsEvery)
+		m.GateReport, p.due = p.report, now.Add(renewsEvery)
 		return m
 	}
 	m, t := &ebbv1.Renewal{Request: p.client.Ask(now)}, p.traffic
-	p.due = now.Add(clientRenewsEvery - 100*time.Millisecond + time.Duration(ps.rnd.Int64N(int64(200*time.Millisecond))))
-	if t.renewals++; now.Sub(t.reported) < 400*time.Millisecond {
+	every := renewsEvery
+	if p.relaxed {
+		every *= 2
+	}
+	p.due = now.Add(every - every/10 + time.Duration(ps.rnd.Int64N(int64(every/5))))
+	if t.covered += every; now.Sub(t.reported) < 400*time.Millisecond {
 		return m
 	}
 	var hints [3]choose.Hint
-	for range t.renewals * requestsPerClient {
+	for range int(t.covered.Seconds()*requestsPerClient + ps.rnd.Float64()) {
 		in, took := t.request(ps.rnd, shards, &hints)
 		d := t.chooser.Decide(now, &in, ps.rnd.Uint64())
 		ending := d.Reason
@@ -110,8 +116,8 @@ func (ps *standInPeers) renewal(now mono.Time, p *standInPeer) *ebbv1.Renewal {
 		}
 		t.meter.Observe(&in, d, took, ending, 0)
 	}
-	m.ClientReport = t.meter.Drain(time.Duration(t.renewals) * clientRenewsEvery)
-	m.ClientReport.BacklogSeconds, t.renewals, t.reported = 0, 0, now
+	m.ClientReport = t.meter.Drain(t.covered)
+	m.ClientReport.BacklogSeconds, t.covered, t.reported = 0, 0, now
 	return m
 }
 
@@ -130,7 +136,7 @@ func (ps *standInPeers) tell(now mono.Time, core *fanout.Relay, p *standInPeer) 
 		}
 		return
 	}
-	if p.client.Accept(now, lease.OfferFrom(g.GetOffer())) {
+	if p.relaxed = g.GetRelax(); p.client.Accept(now, lease.OfferFrom(g.GetOffer())) {
 		p.note(now, p.client.Expires(), false)
 	}
 	if g.GetTerms() != nil {
