@@ -26,6 +26,7 @@ type tails map[string]*tail
 type tail struct {
 	// open and perSize gather the next batch.
 	open, perSize meter.Sketch
+	attempts      float64
 	openedAt      mono.Time
 	batches       []tailBatch // oldest first
 	// cutoff is 0 until it is known. told is the one that clients last got.
@@ -80,12 +81,15 @@ func (all tails) restore(now mono.Time, cutoffs []*pb.CellCutoff) {
 
 func (t *tail) learn(now mono.Time, r *pb.EndpointReport) {
 	t.perSize.MergeProto(r.PerSize)
+	for _, p := range r.Plans {
+		t.attempts += float64(p.Attempts)
+	}
 	if t.open.MergeProto(r.Baseline); t.open.Count() < batchCount || now.Sub(t.openedAt) < batchSpan {
 		return
 	}
 	t.batches = append(t.batches[max(len(t.batches)+1-tailBatches, 0):], tailBatch{t.open, t.open.Quantile(0.99), speedsOf(&t.perSize), now})
-	t.watched = t.perSize.Count() >= leastWatched*now.Sub(t.openedAt).Seconds()
-	t.open, t.perSize, t.openedAt = meter.Sketch{}, meter.Sketch{}, now
+	t.watched = t.perSize.Count() >= leastWatched*now.Sub(t.openedAt).Seconds() && t.attempts >= leastAttempted*t.open.Count()
+	t.open, t.perSize, t.attempts, t.openedAt = meter.Sketch{}, meter.Sketch{}, 0, now
 	var window meter.Sketch
 	for i := range t.batches {
 		window.Merge(&t.batches[i].times)

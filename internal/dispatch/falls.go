@@ -15,13 +15,15 @@ import (
 const (
 	// A glance is the requests of glanceSpan, and at least glanceCount. A cell with under leastWatched requests a second leaves falls to its clients.
 	glanceSpan, glanceCount, leastWatched = 25 * time.Millisecond, 32, 200
+	// So does one in which under leastAttempted of them attempt a plan. Its reports are late, and telling its clients would cost them more than the plans do.
+	leastAttempted = 0.15
 	// The cutoff falls with baseline to fallPower, since queues shrink too, and by mostFall at most. It stays there for fallHolds.
 	fallPower, mostFall, fallHolds = 1.5, 0.7, 150 * time.Millisecond
 	// It is measured from a batch that is older than leaderFollows.
 	leaderFollows = 1250 * time.Millisecond
 	// A fall is at least fallBand, which is two buckets of a sketch.
 	fallBand = 0.94
-	// One that takes urgentFall off what clients were last told is sent at once, and a smaller one within a step.
+	// One that takes urgentFall off what clients were last told is sent at once, and a smaller one with the next terms.
 	urgentFall = 0.15
 )
 

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -19,8 +20,10 @@ const (
 	harmStep, harmLag = 250 * time.Millisecond, 450 * time.Millisecond
 	// Past maxServices, those that have no clients left are forgotten.
 	maxServices = 256
-	// Terms that have not changed are repeated well before they run out.
+	// Terms that have hardly changed are repeated well before they run out.
 	repeatTerms = choose.CellTermsLast / 2
+	// A limit or a cutoff that has moved by newsFrom is sent at once.
+	newsFrom = 0.08
 )
 
 // harm looks for what extra work does to the baseline of one service's clients in the cell.
@@ -90,9 +93,22 @@ func (c *Cell) govern(h *harm) {
 	if !terms.WantsSaved && c.now.Sub(h.savedAt) >= repeatTerms {
 		terms.Saved, h.savedAt = c.save(h, terms.Cutoffs), c.now
 	}
-	if !proto.Equal(terms, h.terms) || c.now.Sub(h.sentAt) >= repeatTerms {
+	if isNews(terms, h.terms) || c.now.Sub(h.sentAt) >= repeatTerms {
 		c.announce(h, terms)
 	}
+}
+
+// isNews reports whether terms differ by enough to be worth a message to every client, which loads their machines however deep a cut is.
+func isNews(terms, told *pb.CellTerms) bool {
+	near := func(a, b float64) bool { return math.Abs(a-b) <= newsFrom*max(a, b) }
+	sameCut := func(a, b *pb.CutStatus) bool {
+		return a.Plan == b.Plan && a.Endpoint == b.Endpoint && a.State == b.State && (near(a.ClientRate, b.ClientRate) || math.Abs(a.Share-b.Share) < newsFrom)
+	}
+	sameCutoff := func(a, b *pb.CellCutoff) bool {
+		return a.Endpoint == b.Endpoint && a.Watched == b.Watched && near(float64(a.SafeCutoffUs), float64(b.SafeCutoffUs))
+	}
+	return terms.WantsSaved != told.GetWantsSaved() || !slices.Equal(terms.Troubled, told.GetTroubled()) ||
+		!slices.EqualFunc(terms.Cuts, told.GetCuts(), sameCut) || !slices.EqualFunc(terms.Cutoffs, told.GetCutoffs(), sameCutoff)
 }
 
 func (c *Cell) announce(h *harm, terms *pb.CellTerms) {

@@ -47,3 +47,18 @@ func TestTheLeaderWaitsForWordFromACellWhoseRequestsAreSlow(t *testing.T) {
 		}
 	}
 }
+
+func TestAStepWithOnlyOneCellsReportIsNotTheFleet(t *testing.T) {
+	t.Parallel()
+	c := newCell(t, 1)
+	c.scope = NewScope(1500 * ms)
+	for i := range 120 { // Two clients report in turn, and the one with a third of the requests is in trouble.
+		r := c.report("home", 300-150*(i%2))
+		if r.Plans = []*pb.PlanCount{{Plan: "deep", Attempts: 50}}; i > 60 && i%2 == 1 {
+			r.Troubled, r.Failed, r.TroubledFailed = r.Baseline, 20, 20
+		}
+		if c.scope.Advance(Step{Elapsed: 500 * ms, Covered: 500 * ms, Endpoints: []*pb.EndpointReport{r}}) {
+			t.Fatal("one cell's failures brought a probe of every cell")
+		}
+	}
+}

@@ -20,8 +20,7 @@ type endpoint struct {
 	times, latest sample
 	// requests is of the last moments, and reporters counts the seconds that clients reported.
 	requests, reporters sample
-	// troubled is 1 for each of those requests whose cell was dealing with trouble. One step may have only a few clients'.
-	troubled sample
+	troubled            troubledShare
 	// clients is the most that have had its requests of late.
 	clients float64
 	// stopped is baseline's time when its cells last probed all at once, and sinceStopped the time from then.
@@ -51,8 +50,7 @@ func (e *endpoint) observe(step Step, lag time.Duration) [2]sample {
 	e.clients = max(e.clients*fade(elapsed, liftAfter), e.reporters.rate())
 
 	local, localFailed := timesOf(e.step.GetTroubled(), 0), min(float64(e.step.GetTroubledFailed()), failed)
-	e.troubled = e.troubled.then(shareSample(local.count+localFailed, all, seconds), lag)
-	many := e.troubled.mean() > manyCells || ratio(local.count+localFailed, all) >= allCells
+	many := e.troubled.observe(shareSample(local.count+localFailed, all, elapsed.Seconds()), lag)
 	if e.unnoticed += elapsed; local.count+localFailed > 0 {
 		if e.unnoticed > lag && !many { // A cell tells of trouble only after it has seen some.
 			for _, g := range e.signals {
@@ -82,6 +80,17 @@ func (e *endpoint) observe(step Step, lag time.Duration) [2]sample {
 	e.age, e.times, e.latest = e.age+elapsed, times, e.latest.then(times, latestMemory)
 	e.response.observe(elapsed, times, load, e.step.GetPlans(), all)
 	return [...]sample{times, shareSample(failed, times.count+failed, seconds)}
+}
+
+// troubledShare follows how many of an endpoint's requests are in cells that are dealing with trouble.
+// One step says little of that, since it may have the reports of only one cell's clients.
+type troubledShare struct{ last, recent sample }
+
+// observe takes a step, and reports whether many are: for some time, or nearly all in two steps that have most of the usual requests.
+func (t *troubledShare) observe(step sample, lag time.Duration) (many bool) {
+	both := t.last.plus(step)
+	t.last, t.recent = step, t.recent.then(step, lag)
+	return t.recent.mean() > manyCells || both.mean() >= allCells && both.rate() > manyCells*t.recent.rate()
 }
 
 // throttled is the share of the latest step's winners that cuts kept from their plans.

@@ -16,7 +16,7 @@ const (
 	// stop them. So each attempt or failure earns one, up to mostEarned, and one that is not earned waits for cellAtLeast.
 	cellEvery, cellAtLeast, mostEarned = 150 * time.Millisecond, 1250 * time.Millisecond, 4
 	// A new client has firstEarned, so that a new cell is seen before its plans begin.
-	firstEarned = 10
+	firstEarned = 6
 	// A merged report has at most maxCuts of the cells' cuts, with sentences of maxEvidence bytes.
 	maxCuts, maxEvidence = 64, 1024
 )

@@ -19,7 +19,7 @@ func TestReportsToTheDispatcherThinOutWithTheWork(t *testing.T) {
 	}{
 		"at work":    {choose.Decision{Plan: &choose.Plan{Name: "deep"}}, 100},
 		"in a probe": {cut(Probing), 100},
-		"cut":        {cut("resting"), 20},
+		"cut":        {cut("resting"), 17},
 	} {
 		client, reports := NewClient(1), 0
 		for i := range time.Duration(300) {
