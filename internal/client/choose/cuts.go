@@ -61,9 +61,14 @@ type cellView struct {
 
 // SetCell installs the terms of the client's dispatcher, if they are not nil. It may be called beside any other method.
 func (c *Chooser) SetCell(now mono.Time, terms *pb.CellTerms) {
-	if terms != nil {
-		c.cell.Store(&cellView{terms, c.cellAt(now).cuts.renew(terms.Cuts), now.Add(CellTermsLast)})
+	if terms == nil {
+		return
 	}
+	next := &cellView{terms, c.cellAt(now).cuts.renew(terms.Cuts), now.Add(CellTermsLast)}
+	if old := c.cell.Load(); old != nil && terms.WantsSaved && len(terms.Cuts) == 0 {
+		next.cuts = old.cuts // A dispatcher that has just taken over has yet to hear of them.
+	}
+	c.cell.Store(next)
 }
 
 // cutoff is the cell's own, or nil if that is not known.

@@ -78,6 +78,7 @@ func (e *endpoint) observe(step Step, lag time.Duration) [2]sample {
 		load = sample{count: all, seconds: cmp.Or(step.ClientSeconds, seconds)}
 	}
 	e.age, e.times, e.latest = e.age+elapsed, times, e.latest.then(times, latestMemory)
+	e.response.queue = queueAt(step.Busy)
 	e.response.observe(elapsed, times, load, e.step.GetPlans(), all)
 	return [...]sample{times, shareSample(failed, times.count+failed, seconds)}
 }

@@ -9,7 +9,8 @@ import (
 
 // Outlook is what a plan's effect on baseline says about its growth.
 type Outlook struct {
-	// Pace is the share of its full pace at which it may grow. It falls at the first hint of a slowdown:
+	// Pace is the share of its full pace at which it may grow, or is negative if it must shrink towards Harmless.
+	// It falls at the first hint of a slowdown:
 	// a queue that has begun to show is near its limit, and much more could be added before that is beyond chance.
 	Pace float64
 	// Harms says that it is shown to slow baseline, and Harmless is the growth, in attempts a second, that is thought not to.
@@ -18,8 +19,7 @@ type Outlook struct {
 }
 
 // Outlook sums up a plan's endpoints by their requests. Harm to a small one alone is left to its probes.
-// busy is baseline's use of its busiest pool.
-func (s *Scope) Outlook(plan string, busy float64) Outlook {
+func (s *Scope) Outlook(plan string) Outlook {
 	var pace, all, harmed sample
 	for _, w := range s.works {
 		if w.plan != plan || !w.active() {
@@ -27,7 +27,7 @@ func (s *Scope) Outlook(plan string, busy float64) Outlook {
 		}
 		requests := sample{count: w.at.requests.rate()}
 		harmless := requests.withMean(w.at.response.harmless(plan))
-		if pace, all = pace.plus(requests.withMean(w.pace(busy))), all.plus(harmless); w.at.response.harms {
+		if pace, all = pace.plus(requests.withMean(w.pace())), all.plus(harmless); w.at.response.harms {
 			harmed = harmed.plus(harmless)
 		}
 	}
@@ -53,9 +53,9 @@ func (s *Scope) Slowdowns(plan string) (list []*pb.CutStatus) {
 }
 
 // pace counts only the part of the plan that no cut holds back, since the rest shows nothing.
-func (w *work) pace(busy float64) float64 {
+func (w *work) pace() float64 {
 	if !math.IsInf(w.most(), 1) || w.at.signals[failures].spell != nil || w.at.response.gross > 0 {
 		return 0
 	}
-	return min(max(2*(1-w.at.response.hint(busy)), leastPace), 1) * (1 - w.winners.mean())
+	return w.at.response.pace() * (1 - w.winners.mean())
 }

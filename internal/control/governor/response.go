@@ -25,6 +25,8 @@ const (
 type response struct {
 	fit   regression
 	doses []*dose // in the order of their terms
+	// queue is the mean queue at the busiest hosts. The fuller that is, the more latency wanders by itself.
+	queue float64
 	// clumping is how many times more a reading varies than one of independent requests.
 	clumping float64
 	// missed is how far the last reading was from the fit, and wander the variance that base has been seen to gain in a second.
@@ -56,9 +58,9 @@ type dose struct {
 }
 
 func newResponse(lag time.Duration) *response {
-	r := &response{span: inSeconds(readingLags * lag.Seconds()), clumping: firstReadingClumping}
+	r := &response{span: inSeconds(readingLags * lag.Seconds()), clumping: firstClumping}
 	r.fit.reset(base, 0, baseVariance)
-	r.fit.reset(perLoad, firstPerLoad, perLoadVariance)
+	r.fit.reset(perLoad, 0, perLoadVariance)
 	r.fit.reset(perWork, 0, perWorkVariance)
 	return r
 }
@@ -116,12 +118,15 @@ func (r *response) observe(elapsed time.Duration, times, requests sample, plans 
 	r.times, r.requests, r.gathered = sample{}, sample{}, 0
 }
 
-// drift lets a reading's time make the terms less certain. No plan's gets less so than at first, or than its own size.
+// drift lets a reading's time make the terms less certain. A plan's effect gets no less so than at first, unless a verdict rests on it.
 func (r *response) drift() {
-	r.fit.loosen(base, r.times.seconds*max(baseDrift*baseDrift, r.wander))
-	for term := perWork; term < len(r.fit.mean); term++ {
-		if most := max(square(r.fit.mean[term]), perWorkVariance); r.fit.covariance[term][term] < most {
-			r.fit.loosen(term, r.times.seconds*most*perWorkDrift*perWorkDrift)
+	r.fit.loosen(base, r.times.seconds*max(square(baseDrift*r.queue), r.wander))
+	for i, d := range r.doses {
+		x := make([]float64, firstPlan+i+1)
+		x[perWork], x[firstPlan+i] = 1, 1
+		mean, variance := r.fit.at(x)
+		if most := max(square(mean), 2*perWorkVariance); d.plan != "" && (variance < most || r.harms) {
+			r.fit.loosen(firstPlan+i, r.times.seconds*most*square(perWorkDrift))
 		}
 	}
 }
@@ -134,12 +139,13 @@ func (r *response) relativeLoad() float64 {
 	}
 	change := math.Log(r.requests.rate() / r.load)
 	if r.load == 0 {
+		r.fit.mean[perLoad], r.clumping = swellPower*r.queue/(1+r.queue), leastClumping+queueClumping*square(r.queue)
 		change = 1 / math.Sqrt(r.requests.count)
 	} else if math.Abs(change) < nearLoad {
 		return change
 	}
 	r.load = r.requests.rate()
-	r.fit.loosen(base, square(firstPerLoad*change))
+	r.fit.loosen(base, square(max(r.fit.mean[perLoad], 1)*change))
 	return 0
 }
 
@@ -235,20 +241,22 @@ func (r *response) chance(times sample) float64 {
 // jitterOf is the slowdown of some times that timers and schedulers can account for.
 func jitterOf(times sample) float64 { return math.Log1p(jitter.Seconds() / math.Exp(times.mean())) }
 
-// hint is the latest slowdown, as a multiple of leastHint.
-func (r *response) hint(busy float64) float64 {
+// pace is the share of their full pace at which plans may grow, given the latest slowdown. It is negative if they must shrink.
+func (r *response) pace() float64 {
 	if r.latest.count == 0 {
-		return 0
+		return 1
 	}
-	return (r.latest.mean() - r.fit.mean[base]) / leastHint(r.latest, busy)
+	hint := (r.latest.mean() - r.fit.mean[base]) / leastHint(r.latest, r.queue)
+	return min(max(2*(1-hint), leastPace-turnsBack*max(noisyQueue-r.queue, 0)), 1)
 }
 
-// leastHint is the least slowdown of some times that is worth slowing growth for. busy is baseline's use of its
-// busiest pool: the fuller a queue, the more it wanders, and the more it makes of the little that harmless work adds.
-func leastHint(times sample, busy float64) float64 {
-	queue := max(1/(1-min(busy, mostBusy))-1, leastQueue)
+// leastHint is the least slowdown of some times that is worth slowing growth for. The fuller
+// a queue, the more it wanders, and the more it makes of the little that harmless work adds.
+func leastHint(times sample, queue float64) float64 {
 	return max(hintFrom*(1+queue), jitterOf(times)/2) + hintSigmas*queue*math.Sqrt(ratio(times.variance(), times.count))
 }
+
+func queueAt(busy float64) float64 { return max(1/(1-min(busy, mostBusy))-1, leastQueue) }
 
 // harmless is the share of requests that a plan can gain, if all give up enough of their growth that it adds only harmlessBy.
 func (r *response) harmless(plan string) float64 {

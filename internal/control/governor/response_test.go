@@ -26,12 +26,12 @@ func (s *start) run(d time.Duration) (share float64) {
 		for _, plan := range plans {
 			r.Plans = append(r.Plans, &pb.PlanCount{Plan: plan, Attempts: uint64(s.share[plan]*wantedRate/4 + s.random.Float64())})
 		}
-		s.scope.Advance(Step{Elapsed: cellStep, Covered: cellStep, Endpoints: []*pb.EndpointReport{r}})
+		s.scope.Advance(Step{Busy: 0.6, Elapsed: cellStep, Covered: cellStep, Endpoints: []*pb.EndpointReport{r}})
 		s.now += cellStep
 		for _, plan := range plans {
 			a, rate := s.allowances[plan], s.share[plan]*wantedRate
 			demand := Demand{Heard: s.now, Offered: 800, Part: 0.5, Priced: rate, Tolled: rate < wantedRate, Trying: rate, Running: rate}
-			a.Advance(cellStep, demand, s.scope.Outlook(plan, typicalBusy))
+			a.Advance(cellStep, demand, s.scope.Outlook(plan))
 			s.share[plan] = min(a.Most(demand), s.scope.Limit(plan), wantedRate) / wantedRate
 			share += s.share[plan] / float64(2*d/cellStep)
 		}

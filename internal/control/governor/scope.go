@@ -36,6 +36,8 @@ type Step struct {
 	Endpoints []*pb.EndpointReport
 	// ClientSeconds is the time covered, summed over clients. It is needed where Covered is only an estimate.
 	ClientSeconds float64
+	// Busy is baseline's use of its busiest pool. Only [Scope.Outlook] needs it.
+	Busy float64
 	// Hosts is nil if the scope has no reserved hosts.
 	Hosts *Hosts
 }

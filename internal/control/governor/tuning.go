@@ -114,14 +114,14 @@ const (
 const (
 	// A reading has leastReading requests, and spans readingLags of the scope's lag. Their times are taken to vary by at least leastSpread.
 	leastReading, readingLags, leastSpread = 200, 0.6, 0.1
-	// firstReadingClumping is under firstClumping, since the number of requests explains a part of that.
-	firstReadingClumping, readingClumpMemory = 8, 30 * time.Second
-	// On hosts at 60% load, latency follows requests to the power of firstPerLoad. That is trusted within nearLoad.
-	firstPerLoad, perLoadVariance, nearLoad = 1.2, 0.1, 0.3
+	// Until it is learned, a reading's clumping is leastClumping, plus queueClumping times the square of the hosts' queue.
+	queueClumping, readingClumpMemory = 2.7, 30 * time.Second
+	// How latency follows the number of requests is first taken from that queue too. It is trusted within nearLoad.
+	perLoadVariance, nearLoad = 0.1, 0.3
 	// At first latency may be anything, and a plan may well double it if every request has it.
 	baseVariance, perWorkVariance = 100, 0.5
-	// In a second, latency wanders by baseDrift, and a plan's effect by perWorkDrift of itself. So shown harm is tried again in two or three minutes.
-	baseDrift, perWorkDrift = 0.006, 0.045
+	// In a second, latency wanders by baseDrift times the queue, and a plan's effect by perWorkDrift of itself. So shown harm is tried again in two or three minutes.
+	baseDrift, perWorkDrift = 0.004, 0.045
 	// Growth is measured from the share that a plan has had over usualDoseMemory.
 	usualDoseMemory = time.Minute
 	// No reading counts for over mostSigmas, but one that is contradictsSigmas against a verdict puts that in doubt.
@@ -141,9 +141,11 @@ const (
 	// Under leastWatched requests a second, not even gross harm shows in that time.
 	leastWatched = 200
 	// Growth slows to leastPace while latency over latestMemory is hintFrom and hintSigmas above what it is without
-	// the plan, and begins to at half of that. It does not stop, since harm that stays that small could never be shown.
+	// the plan, and begins to at half of that. It goes on, since a hint on busy hosts is often chance, and only more work can show that it is not.
 	latestMemory, hintFrom, hintSigmas, leastPace = 1250 * time.Millisecond, 0.015, 1.7, 0.3
-	// Both grow with the queue at the busiest hosts, which is taken to be at least leastQueue, and as at mostBusy at most. Cells assume typicalBusy.
+	// Under noisyQueue a hint means more, and the least pace is turnsBack lower for each request less in the queue.
+	noisyQueue, turnsBack = 1.5, 1.5
+	// hintFrom and hintSigmas grow with the queue at the busiest hosts, which is taken to be at least leastQueue, and as at mostBusy at most. Cells assume typicalBusy.
 	leastQueue, mostBusy, typicalBusy = 0.5, 0.75, 0.5
 	// A plan harms baseline if it adds harmsBy, at harmsSigmas, and until that is under stillHarmsSigmas.
 	// It then keeps to what would add harmlessBy, but to no less than leastShare of its first allowance.

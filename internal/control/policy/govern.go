@@ -22,7 +22,7 @@ func (b *Brain) govern(elapsed time.Duration, r *pb.ClientReport) {
 	}
 	b.fillForOlderClients(r)
 	covered := time.Duration(ratio(r.GetClientSeconds(), b.traffic.clients) * float64(time.Second))
-	s := governor.Step{Elapsed: elapsed, Covered: covered, Endpoints: r.GetEndpoints(), ClientSeconds: r.GetClientSeconds()}
+	s := governor.Step{Elapsed: elapsed, Covered: covered, Endpoints: r.GetEndpoints(), ClientSeconds: r.GetClientSeconds(), Busy: b.fullestQueue()}
 	b.urgent = b.scope.Advance(s) || b.urgent
 	b.cellCuts = keepLast(append(b.cellCuts, r.GetCuts()), int(reportCovers/step))
 	if r.GetRequests() > 0 {

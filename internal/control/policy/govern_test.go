@@ -95,6 +95,21 @@ func TestStatusAndExplainTellOfACellsCutWhileItLasts(t *testing.T) {
 	}
 }
 
+func TestACellsCutHoldsUntilItsNextDispatcherHasTakenOver(t *testing.T) {
+	t.Parallel()
+	w := growing(t)
+	w.rate = 180
+	w.run(6 * second)
+	for i, terms := range []*pb.CellTerms{{Cuts: []*pb.CutStatus{{Plan: "big", Endpoint: "home"}}}, {WantsSaved: true}, {}} {
+		for _, c := range w.clients {
+			c.SetCell(w.now, terms)
+		}
+		if attempts := w.run(second)["attempts"]; (attempts > 0) != (i == 2) {
+			t.Errorf("%.0f attempts under %v", attempts, terms)
+		}
+	}
+}
+
 func TestACellsCutoffOnlyShortensTheLeaders(t *testing.T) {
 	t.Parallel()
 	w := growing(t)

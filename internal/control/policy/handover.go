@@ -71,6 +71,9 @@ func (b *Brain) restore(now mono.Time, s *pb.PolicyState) {
 		b.frontEnds.owed = roundPeriods
 	}
 	b.scope.Restore(s.Governor)
+	if len(s.Governor.GetSignals()) > 0 {
+		b.traffic.heard = forgetAfter // Baseline has been measured already.
+	}
 	if s.Clients > 0 {
 		// Enough to outvote the steps in which relays are still reconnecting.
 		b.traffic.requests.Expect(s.Clients, maxHandover)
