@@ -11,7 +11,7 @@
 | The controller draws bins, and tokens hold 4 bits a feature. | Values in tokens, or bins in the configuration | Values would take 64 more characters and reveal more. Configured bins are work that nobody should have to do. |
 | Each feature's trend and shape is either off or of a size that the data choose. | Ridge regression | Most features are useless, and a ridge passes their noise on. It also needs no matrix inverse. |
 | The outcome's own pattern is offered as one direction, with a prior mean of zero. | Ranking by who responds anyway | That pattern is learned from every request. The coin then has to settle only one number, whose sign may be negative. |
-| Five fading windows. The longest that no shorter one contradicts is used. | Sums that never forget | Patterns change within a version. Replaced versions count only in the longest, and for a bounded amount. |
+| Five fading windows. The longest is used, unless a shorter one contradicts it. | Sums that never forget | Patterns change within a version. Replaced versions count only in the longest, and for a bounded amount. |
 
 ## Trials
 
@@ -34,7 +34,9 @@ I set the learner's constants before the first run, and have not changed them. T
 | Ten minutes after a new version reverses the pattern | 1.00 | 1.44 |
 | Ten minutes after it reverses with no new version | 1.00 | 1.03 (worst 0.95) |
 
-The last row is the weak spot: until a reversal shows in the outcomes, features do worse than segments.
+The last row was the weak spot, and with the dither's final setting it fell to 0.81. A contradicted window gave way to the next shorter one, which was still mostly stale, but too weak to be contradicted in its turn.
+It now gives way to the window that contradicted it. That gives 1.41 (worst 1.29), and 1.52 with a new version. Four steady rows that I ran again did not change.
+Asking for 1.5 standard errors in place of 2.5 gave 1.47, but I kept the stricter test, which is made every second. `docs/features.md` has steady rows at the final setting.
 
 **Data that I did not design.** Twelve audiences were drawn from random rules with interactions and correlated features, and run once. Features gained 0.00 to 0.51, with a median of 0.25.
 I also replayed a real natural experiment with `-csv`: `Fertility` from the R package AER, 254,654 census rows, in which two children of one sex make a third more likely.

@@ -148,11 +148,8 @@ func (p *part) explain(score []float64, precision float64) (amounts [perFeature]
 }
 
 // contradicts reports whether some evidence clearly shows under half of what the weights predict. They then do more harm than good.
-func (d *design) contradicts(recent []evidence, weights []float64) bool {
+func (d *design) contradicts(e evidence, weights []float64) bool {
 	const sigmas = 2.5
-	spread := d.direction(0, weights).spread
-	return slices.ContainsFunc(recent, func(e evidence) bool {
-		predicted := e.precision * spread
-		return floats.Dot(weights, e.score) < predicted/2-sigmas*math.Sqrt(predicted)
-	})
+	predicted := e.precision * d.direction(0, weights).spread
+	return floats.Dot(weights, e.score) < predicted/2-sigmas*math.Sqrt(predicted)
 }

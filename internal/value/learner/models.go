@@ -60,14 +60,16 @@ func (l *layout) fit(now time.Duration) (all []*pb.FeatureWeights) {
 	return all
 }
 
-// fit uses the longest window that no shorter one contradicts.
+// fit uses the longest window, unless a shorter one contradicts it. That one then takes its place: those between are still mostly stale.
 func (p *plan) fit(now time.Duration, name string, everyone []float64, patterns ...[]float64) fitted {
 	d, windows := newDesign(&p.Pairs, everyone), p.windows(now, len(everyone))
-	for i := longest; ; i-- {
-		if weights := d.fit(windows[i], patterns...); !d.contradicts(windows[:i], weights) {
-			return fitted{d, name, windows[i], weights}
+	f := fitted{d, name, windows[longest], d.fit(windows[longest], patterns...)}
+	for _, recent := range slices.Backward(windows[:longest]) {
+		if d.contradicts(recent, f.weights) {
+			f.evidence, f.weights = recent, d.fit(recent, patterns...)
 		}
 	}
+	return f
 }
 
 // appendWeights centers each feature's weights on the requests of d, so that it can be left out, and rounds them to bytes.

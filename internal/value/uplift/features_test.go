@@ -1,6 +1,7 @@
 package uplift_test
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"strconv"
@@ -33,9 +34,10 @@ func TestFeaturesDeliverMoreThanSegmentsAndNeverClearlyLess(t *testing.T) {
 		"nothing to learn":            {upliftest.NoneMatter, audience{Capacity: 0.3, Seconds: 60}, 0.95},
 		"room for all":                {upliftest.FiveMatter, audience{Capacity: 1, Seconds: 40}, 0.97},
 		"a new version's first 4 s":   {upliftest.TwoSided, audience{Capacity: 0.3, Seconds: 44, Turn: 40, NextVersion: "2"}, 1.4},
+		"the opposite, unannounced":   {upliftest.TwoSided, audience{Capacity: 0.3, PerSecond: 100, Seconds: 2400, Turn: 1800, Reversed: true}, 1},
 		"a version with the opposite": {upliftest.TwoSided, audience{Capacity: 0.3, Seconds: 140, Turn: 40, NextVersion: "2", Reversed: true}, 1},
 	} {
-		c.Visitors, c.Outcome, c.PerSecond = upliftest.Visitors(1.5, c.shape), upliftest.Clicks(0), 1000
+		c.Visitors, c.Outcome, c.PerSecond = upliftest.Visitors(1.5, c.shape), upliftest.Clicks(0), cmp.Or(c.PerSecond, 1000)
 		if with, without := c.Run(1, true), c.Run(1, false); with < c.least*without {
 			t.Errorf("%s: features deliver %.2f times what a random choice does, and segments %.2f", name, with, without)
 		}
