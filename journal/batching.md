@@ -1,0 +1,78 @@
+# Filling a model server's batches
+
+**Problem.** A proxy counted a call's cost as the time for which it held a slot, which includes its wait and its whole batch. So costs grew with `--slots`, clients split plans that they took for slow, and the dispatcher
+sent work into a queue that it could not see. `real-models` had 0.374, and other shapes of batch as little as 0.15.
+
+## The loss budget
+
+This is one simulated pair of `real-models`, with its own seed. A `heavy` request is 4 ms of work, and the oracle charges it 5.25 ms.
+
+| | Oracle | Before | After |
+|---|---|---|---|
+| Calls to replicas for each request | 1 | 3.9 | 1.0 |
+| Requests in a batch | 4 | 0.95 | 1.9 |
+| `heavy` plans that were late, of those that ran | 0 | 20% | 3% |
+| Harvest from `heavy` | 0.382 | 0.257 | 0.468 |
+| From `deep` | 0.300 | 0.104 | 0.115 |
+| From `deep_heavy` | 0.318 | 0.013 | 0.022 |
+| In all | 1 | 0.374 | 0.605 |
+
+The first guess, that batches were nearly empty, was wrong. They held 3.7 calls of 4, but those were quarters of requests. So each request paid a whole fixed cost, and four calls' overheads.
+
+What is left is mostly the deep plans. They lose to one-core shards as in every scenario, and here their features must also go back to the front end between stages, which leaves no time for a batch.
+Batches are half full. A full one takes 25 ms of the 40 or so that a request has left, and a free worker never waits for more.
+
+## The design
+
+A gate with slots and no baseline keeps the times of its last 256 calls or more. It tries each number of workers, and five guesses at how close the answers of one batch are. Each guess says when every batch began.
+Least squares then gives a fixed cost, a cost for each call, and one for each unit of each stage. The guess with the least error wins, but only if it is clearly better than the present one, which at first is a worker for each slot.
+A fit takes about 1 ms with 32 slots, once in 128 calls. The code is in `internal/host/capacity`.
+
+The gate then announces its workers as its cores, and charges each call its share of a worker's time. So the leader needed no change. Scaling slot time would have spared the new announcement, but a cost would then still
+have grown with `--slots`, and clients and dispatchers read a cost as a time. That was not built.
+
+## Results in the simulator
+
+One pair each. The other shapes are in `bench/batching/scenarios`. The simulator always gives twice the batch size, so the other columns come from a patched `lab/sim/gate.go`.
+
+| Scenario: size, fixed ms, wait ms | Before | Slots of 1 batch | 2 | 4 |
+|---|---|---|---|---|
+| `real-models`: 4, 5, 1 | 0.374 | 0.591 | 0.605 | 0.598 |
+| `gpu`: 16, 12, 3 | 0.149 | 0.438 | 0.441 | 0.446 |
+| `nowait`: 8, 8, 0 | 0.205 | 0.520 | 0.532 | 0.548 |
+| `pairs`: 2, 15, 2 | 0.191 | 0.461 | 0.427 | 0.448 |
+| `cheap`: 8, 0.5, 1 | 0.231 | 0.559 | 0.555 | 0.545 |
+| `longwait`: 4, 4, 10 | 0.408 | **0.440** | 0.539 | 0.540 |
+
+Every verdict is a pass. `longwait` misses the aim of 10%: with slots for one batch, the next cannot wait out its 10 ms while this one runs.
+Three pairs of `real-models` have 0.604, and 30 of 30 random schedules of faults keep every promise. With 10 hosts of four cores it went from 0.109 to 0.372, before the last two rules below.
+`steady`, `deep-rich`, `mass-reclaim` and `off-peak` end the same number of requests in each way as before.
+
+## What each rule gains
+
+Each was switched by itself, in the build of its time. One pair varies by about 0.015.
+
+| Rule | `real-models` | `gpu` | `pairs` |
+|---|---|---|---|
+| No part under twice the fixed time | +0.04 | +0.05 | +0.15 |
+| No late step moves to a pool that batches | +0.02 | +0.04 | +0.08 |
+| With slots for one batch, the gate holds the next until it fits whole | +0.07 | 0 | +0.09 |
+| A second choice is made two fixed times sooner | 0 | +0.03 | +0.04 |
+| Joining a batch counts as sooner by the fixed time | 0 | +0.03 | +0.01 |
+| A batch leaves early by a quarter of the last one | +0.01 | Not run | Not run |
+| Costs are doubted after a second with no call | 0; +0.03 in `cheap` with 32 slots | 0 | 0 |
+
+The third row is a difference of two runs, less the second row. Leaving early matters on real servers, whose times the fit misses by 10 to 20%: without it the Python server below was 82 to 88% busy, and delivered about 6% less than before.
+
+## What failed
+
+- **Always joining a batch that is filling**, though another worker is idle, lost 0.04 in `real-models` and gained 0.03 where the fixed cost is large.
+- **Twice the wait in the dispatcher's queue**, and looking 12 or 40 parts down it, changed nothing.
+- **Holding the next batch at the gate where the server waits long to fill one** took `longwait` from 0.49 to 0.32, partly through an error in the model. With that mended, holding and not holding both give about 0.44.
+- **Reading the server's wait from every batch** ran away on a real server, from 1 ms to 7. Batches are sent early by that wait, which then looks like evidence for it. Now only an idle worker shows it, and otherwise it shrinks until it matters.
+- **A replica could shut itself out for good.** One that was flooded as it started learned a huge cost, refused every job, and so never learned again.
+
+## Limits
+
+A backend that also serves baseline is still counted in slots, since the gate does not know the sizes of baseline's calls. A backend that has never had calls overlap is taken to have a worker for each slot.
+A new proxy needs one or two seconds of load to learn, so `real-models` is back from a mass reclaim in 3.7 s, against 1.4 s to its old, lower level.
