@@ -48,6 +48,33 @@ Every verdict is a pass. `longwait` misses the aim of 10%: with slots for one ba
 Three pairs of `real-models` have 0.604, and 30 of 30 random schedules of faults keep every promise. With 10 hosts of four cores it went from 0.109 to 0.372, before the last two rules below.
 `steady`, `deep-rich`, `mass-reclaim` and `off-peak` end the same number of requests in each way as before.
 
+## Results on real processes
+
+**`real-models` broke the latency promise.** The command was `ebb lab run real-models --duration 70`, with three pairs on a quiet machine of 32 cores. It was run once.
+
+| | |
+|---|---|
+| Harvest, with latency ignored | 0.531: 0.530, 0.520 and 0.544 |
+| Worst window | From 40 to 45 s, 177 of 11,892 baseline replies were over the limit. The first two pairs had 155 of them. |
+| The first pair alone | Broken from 25 to 30 s. Its cores waited 14 s for their host, against under 1 s in the others. |
+| The whole run | p99 was 1.013 times the control's, and the median 1.375. No request failed, and the other promises that were exercised held. |
+| Costs | Front ends took 1.90 times their CPU. 15% of `heavy` plans were late, against 3% in the simulator, and 29% of extra CPU was wasted. |
+
+The cause is not known. The front ends' load from 128 KB calls is the first suspect. There was no `--null` run, and no run of the old build, so neither the machine nor this design is cleared.
+
+**The recommender's Python server** gathers calls for 1 ms, with no limit on a batch. With `LAYERS=768,384` it was measured at about 2 ms for a batch and 2.7 ms for a call, and its largest batches had 4 to 6 calls.
+These are value a second, from `bench/batching/run EBB SLOTS --rate 500`.
+
+| `--slots` | 4 | 8 | 16 | 32 |
+|---|---|---|---|---|
+| After, on the quiet machine | 249, 251 | 251, 252 | 238, 261 | 231, 246 |
+| After, on a busy one | 304, 299, 328 | 307, 268, 320 | 294, 302, 330 | |
+| Before, beside those | 304, 269, 315 | 333, 299, 355 | 278, 299, 341 | |
+| The price after; before | 0.14; 0.033 | 0.13; 0.016 | 0.13; 0.008 | 0.14 |
+
+Every setting's mean is within 6% of the best, and the price no longer depends on it. But this server's fixed cost is small, and it gains nothing: the old design at its best setting delivered about 10% more.
+Quiet periods took 5 to 11% of the requests in each of the three new runs with 8 slots, and none in the old ones.
+
 ## What each rule gains
 
 Each was switched by itself, in the build of its time. One pair varies by about 0.015.
