@@ -27,9 +27,13 @@ func BenchmarkCoverageByClient(b *testing.B) {
 				time.Sleep(22 * time.Millisecond)
 				return nil, nil
 			})
-			agent := freeAddr()
-			spawnEbb(b, "agent", "--relay", at.Relay, "--listen", agent, "--http", freeAddr())
-			drivers, random := startDrivers(b, at.Relay, agent), rand.New(rand.NewPCG(1, 1))
+			// One agent would see each baseline's time three times in a row, and take a few quick ones for a fall of the cutoff.
+			drivers := startDrivers(b, at.Relay, func() string {
+				agent := freeAddr()
+				spawnEbb(b, "agent", "--relay", at.Relay, "--listen", agent, "--http", freeAddr())
+				return agent
+			})
+			random := rand.New(rand.NewPCG(1, 1))
 			var mu sync.Mutex
 			var calls sync.WaitGroup
 			replies := map[string][]driven{}
@@ -54,12 +58,12 @@ func BenchmarkCoverageByClient(b *testing.B) {
 			calls.Wait()
 			b.ReportMetric(0, "ns/op")
 			for name, all := range replies {
-				times, counts := []time.Duration{}, map[string]int{}
+				times, cutoffs, counts := []time.Duration{}, []time.Duration{}, map[string]int{}
 				for _, got := range all {
-					times = append(times, got.took)
+					times, cutoffs = append(times, got.took), append(cutoffs, got.why.Cutoff)
 					counts[got.reason]++
 				}
-				b.Log(name, counts)
+				b.Log(name, counts, "cutoff at p10 and p50:", quantileOf(cutoffs, 0.1), quantileOf(cutoffs, 0.5))
 				b.ReportMetric(float64(counts["enhanced"])/float64(len(all)), name+"-enhanced")
 				b.ReportMetric(quantileOf(times, 0.5).Seconds()*1e3, name+"-p50-ms")
 				b.ReportMetric(quantileOf(times, 0.99).Seconds()*1e3, name+"-p99-ms")

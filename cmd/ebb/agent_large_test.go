@@ -37,7 +37,7 @@ endpoints: {grpc: {cutoff: 3s, allow_slower_p99: true}, home: {cutoff: 3s, allow
 	large := string(loadOf(user).message)
 	web := modelWires["http"]
 	_, front := spawnFront(t, "http://"+web.serve(t, func(string) string { return "" }), at.Relay)
-	score, drivers := web.dial(t, front.Listen), startDrivers(t, at.Relay, agent)
+	score, drivers := web.dial(t, front.Listen), startDrivers(t, at.Relay, func() string { return agent })
 	eventually(t, "plans for both endpoints", func() bool {
 		return must(score("", "u")).label+drivers["go"]("grpc", "u:1000:0").label == "enhancedenhanced"
 	})

@@ -48,18 +48,21 @@ type driven struct {
 	why                                        ebb.Explanation
 }
 
-func startDrivers(t testing.TB, relay, agent string) map[string]driver {
+// startDrivers asks for an agent's address for each driver that needs one.
+func startDrivers(t testing.TB, relay string, agent func() string) map[string]driver {
 	drivers := map[string]driver{"go": goDriver(t, relay)}
-	env := []string{"EBB_AGENT=" + agent, "EBB_SPOOL=" + t.TempDir(), "PYTHONPATH=../../clients/python/src"}
+	env := func() []string {
+		return []string{"EBB_AGENT=" + agent(), "EBB_SPOOL=" + t.TempDir(), "PYTHONPATH=../../clients/python/src"}
+	}
 	for _, style := range []string{"threads", "asyncio"} {
-		drivers[style] = programDriver(t, env, needProgram(t, "python3"), "-B", "../../clients/python/tests/conformance.py", style)
+		drivers[style] = programDriver(t, env(), needProgram(t, "python3"), "-B", "../../clients/python/tests/conformance.py", style)
 	}
 	classes := t.TempDir()
 	sources := must(filepath.Glob("../../clients/java/src/*/java/io/github/lanternfeed/ebb/*.java"))
 	if said, err := exec.Command(needProgram(t, "javac"), append(sources, "-d", classes)...).CombinedOutput(); err != nil {
 		t.Fatalf("javac: %v: %s", err, said)
 	}
-	drivers["java"] = programDriver(t, env, needProgram(t, "java"), "-cp", classes, "io.github.lanternfeed.ebb.Conformance")
+	drivers["java"] = programDriver(t, env(), needProgram(t, "java"), "-cp", classes, "io.github.lanternfeed.ebb.Conformance")
 	for _, drive := range drivers { // A driver's own start is no part of any request.
 		drive("broken", "first:0:0")
 	}

@@ -198,7 +198,7 @@ func TestEveryClientConforms(t *testing.T) {
 	spawnEbb(t, "server", "--role", "relay", "--controllers", s.at.Server, "--ledgers", s.at.Server, "--listen", freeAddr(), "--relay-listen", s.at.Relay, "--http", freeAddr())
 	agentArgs := []string{"agent", "--relay", s.at.Relay, "--listen", agentAddr, "--http", freeAddr()}
 	agent := spawnEbb(t, agentArgs...)
-	s.drivers = startDrivers(t, s.at.Relay, agentAddr)
+	s.drivers = startDrivers(t, s.at.Relay, func() string { return agentAddr })
 	const ms = time.Millisecond
 	model := s.startGate("model", "", ms)
 	s.startGate("web", "", ms)
