@@ -1,4 +1,4 @@
-# A Python plan's CPU delays baseline (open)
+# A Python plan's CPU delays baseline
 
 **How it showed:** `examples/recommender/run --side-call-ms 0` had 1.35 to 1.95 times the p99 of its reference.
 
@@ -17,7 +17,14 @@ A changed copy of the recommender replayed each 0.3 s of arrivals five times, in
 An earlier run, whose rows had different arrivals, gave 1.09 for the real plans, 1.18 for waiting and 1.72 for computing. So one p99 here is good only to some tens of percent, though p90 agreed: 1.19, 1.13 and 1.34. A third run shared its cores with tests by mistake, and is left out.
 The worker also waits longer for a core, which it shares with the agent and Redis. That part was not separated.
 
-**Test:** `TestAPythonPlanLeavesBaselineItsInterpreter` in cmd/ebb is expected to fail. It counts only the thread's CPU, and gave 1.33 twice.
+**Test:** `TestAPythonPlanLeavesBaselineItsInterpreter` in cmd/ebb counts only the thread's CPU. It gave 1.33 twice before the fix.
 
-**Not fixed.** The earlier guess was to charge all of a plan's CPU to the local pool. That cannot be enough: the test's plan is charged in full, and the pool offers up to 75% of a core. Spacing plans kept the promise above, with a third fewer enhanced replies, but cannot help where one plan is too much, as in the test.
-The rule needed is that plans take at most a small share of the cutoff from any baseline in progress. That needs the CPU of every task that a plan starts, which the client does not measure.
+**A wrong guess.** The earlier guess was to charge all of a plan's CPU to the local pool. That cannot be enough: the test's plan is charged in full, and the pool offers up to 75% of a core. Spacing plans kept the promise above, with a third fewer enhanced replies, but cannot help where one plan is too much, as in the test.
+
+**Fix.** The client measures each plan's CPU time, and the agent starts a plan only if no baseline in progress would lose over a tenth of its cutoff. Feedback from p99 was rejected by reasoning: one worker needs minutes to see it. In the recommender the client measured 1.88 ms a request where the thread's whole CPU time rose by 1.63.
+
+Old and new ran in turn with `--workers 1 --rate 40 --seconds 12 --side-call-ms 0` on three shared cores. In the phase "on", p99 was 1.26, 1.15 and 1.16 times its reference before, and 1.11, 0.91 and 0.94 after. Other phases after the fix ranged from 0.83 to 1.26 with almost no plans, which is the noise of such runs. The price is that this workload gets no plans.
+
+Sharing one write among a plan's calls, with fewer timers and readings of the clock, cut its CPU from 3.0 to 1.9 ms. With the side call, that raised the share enhanced from 61% to 77%, in one run each.
+
+**What failed.** One run in six with the side call had no plans at all. The likely causes, by reading, were that a cold run's time was taken for the plan's cost, and that the most valuable plan got every trial. A cold run now counts half, and plans take turns. `TestAPlanThatFitsOnlyWhenWarmIsNotShutOutEvenBesideAFavorite` covers both.

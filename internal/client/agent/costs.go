@@ -19,7 +19,7 @@ type planCosts struct {
 
 type planCost struct {
 	cpu time.Duration
-	// doubted has the next whole run replace cpu. A plan's first run often includes imports.
+	// doubted has the next whole run replace cpu.
 	doubted bool
 }
 
@@ -55,7 +55,8 @@ func (p *planCosts) learn(key planKey, cpu time.Duration, whole bool) {
 	}
 	switch cost, known := p.plans[key]; {
 	case !known || cost.doubted && (whole || cpu > cost.cpu):
-		p.plans[key] = planCost{cpu, !known || !whole}
+		// A first run or a trial is cold. At its full time, a plan that fits once it is warm would never get warm.
+		p.plans[key] = planCost{cpu / 2, !whole}
 	case whole || cpu > cost.cpu:
 		// The limit keeps one pause of the collector from shutting a plan out.
 		p.plans[key] = planCost{cpu: cost.cpu + (min(cpu, 2*cost.cpu)-cost.cpu)/costRuns}

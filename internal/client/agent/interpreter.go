@@ -32,6 +32,7 @@ type interpreter struct {
 	spent, promised time.Duration
 	baselines       map[*visit]struct{}
 	endpoints       map[string]allowance
+	trials          int
 	sinceTrial      int // requests
 }
 
@@ -86,8 +87,10 @@ func (in *interpreter) offer(now mono.Time, v *visit, plans []string) (fit []str
 	in.sinceTrial++
 	most := in.leastAllowanceLocked(now)
 	v.room = min(most, in.leastLeftLocked(now)) - in.promised
-	mayTry := in.promised == 0 && in.sinceTrial >= requestsPerTrial*max(len(in.baselines), 1)
+	overdue := in.sinceTrial - requestsPerTrial*max(len(in.baselines), 1)
 	for i, cost := range costs {
+		// Plans take turns, or the most valuable would have every trial.
+		mayTry := in.promised == 0 && overdue >= 0 && (in.trials+overdue)%len(costs) == i
 		if cost <= v.room || cost > most && mayTry {
 			fit, v.reserved = append(fit, plans[i]), max(v.reserved, cost)
 		}
@@ -142,7 +145,7 @@ func (in *interpreter) run(v *visit, plan string) *planRun {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if in.promised, v.reserved = in.promised-v.reserved+r.promised, 0; r.promised > v.room {
-		in.sinceTrial = 0
+		in.trials, in.sinceTrial = in.trials+1, 0
 		in.costs.doubt(r.planKey)
 	}
 	return r

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -18,7 +19,7 @@ type worker struct {
 
 func newWorker() *worker {
 	w := &worker{interpreter: newInterpreter(new(planCosts)), now: 1}
-	for range 2 {
+	for range 4 * costRuns {
 		w.serve("light", ms)
 		w.serve("heavy", 3*ms)
 	}
@@ -99,6 +100,28 @@ func TestAPlanThatCostsTooMuchIsTriedTooRarelyForP99AndComesBackOnceItIsCheap(t 
 	}
 	if w.serve("deep", time.Second); !w.serve("deep", 2*ms) {
 		t.Error("one long pause has shut the plan out")
+	}
+}
+
+func TestAPlanThatFitsOnlyWhenWarmIsNotShutOutEvenBesideAFavorite(t *testing.T) {
+	w := newWorker()
+	w.serve("favorite", time.Second)
+	w.serve("modest", time.Second)
+	warm, served := false, 0
+	for range 1000 {
+		v, offered := w.begin("home", "favorite", "modest")
+		if strings.Contains(offered, "favorite") {
+			w.compute(v, "favorite", time.Second)
+		} else if offered == "[]" {
+			warm = false
+		} else {
+			w.compute(v, "modest", map[bool]time.Duration{false: 7 * ms, true: 3 * ms}[warm])
+			warm, served = true, served+1
+		}
+		w.end(v)
+	}
+	if served < 500 {
+		t.Errorf("it ran for %d of 1,000 requests", served)
 	}
 }
 
