@@ -56,7 +56,7 @@ These are single pairs of `bench/scenarios/store-neighbors.yaml`:
 With that 10%, three simulated pairs of `wide-store` then gave 0.377, which is 0.009 from the real ones. So the tail explains the gap: the window takes each such read for a queue.
 That the threads cause the tail is not shown. A store with one thread was tried on a busy machine, whose noise hid any difference.
 
-The patch is not applied. A scenario's store is defined to serve in order of arrival, so it is the rig's store that should change. The patch also makes `TestLatencyHoldsFromTheStartBesideAStoreWithNoGate` inconclusive, with 1.02% of one window over the limit.
+The patch is not applied. A scenario's store is defined to serve in order of arrival, so it is the rig's store that should change.
 
 ## Fields together
 

@@ -33,8 +33,12 @@ func serveGateway(s Setting, env node.Env, listener net.Listener) error {
 		return err
 	}
 	cores, server := env.Slots, lane.NewServer(nil)
+	depth := max(1, int(math.Round(s.Depth*float64(cores))))
+	if env.Fleet.Scenario.Service.Batch != nil { // Its slots hold two batches already.
+		depth = cores
+	}
 	pb.RegisterFeedServiceServer(server, &gateway{
-		replicas: replicas, cores: cores, depth: max(1, int(math.Round(s.Depth*float64(cores)))), queue: queue{lean: milliseconds(s.LeanMs), travel: 2 * milliseconds(s.HopMs)},
+		replicas: replicas, cores: cores, depth: depth, queue: queue{lean: milliseconds(s.LeanMs), travel: 2 * milliseconds(s.HopMs)},
 	})
 	go func() { _ = server.Serve(listener) }() // It lasts as long as the listener.
 	return nil

@@ -87,7 +87,7 @@ type Setting struct {
 	LeanMs float64 `json:"lean_ms,omitzero"`
 	// HopMs is the time that is set aside for each round trip still to come.
 	HopMs float64 `json:"hop_ms,omitzero"`
-	// Depth is how many calls the gateway keeps in flight for each core of a replica, rounded.
+	// Depth is how many calls the gateway keeps in flight for each core of a replica that does not batch, rounded.
 	Depth float64 `json:"depth,omitzero"`
 }
 
