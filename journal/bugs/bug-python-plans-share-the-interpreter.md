@@ -28,3 +28,4 @@ Old and new ran in turn with `--workers 1 --rate 40 --seconds 12 --side-call-ms 
 Sharing one write among a plan's calls, with fewer timers and readings of the clock, cut its CPU from 3.0 to 1.9 ms. With the side call, that raised the share enhanced from 61% to 77%, in one run each.
 
 **What failed.** One run in six with the side call had no plans at all. The likely causes, by reading, were that a cold run's time was taken for the plan's cost, and that the most valuable plan got every trial. A cold run now counts half, and plans take turns. `TestAPlanThatFitsOnlyWhenWarmIsNotShutOutEvenBesideAFavorite` covers both.
+Two short runs after that enhanced 52% and 56%, with p99 at 0.99 and 1.04. The first shared its cores with tests, and had 1.31 while it ramped up. Whether the change or the machine lowered the share is not known.
