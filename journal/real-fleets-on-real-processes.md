@@ -41,6 +41,19 @@ No `--null` run of these scenarios was made on real processes. No control timed 
 **`real-models`: stolen time.** One more pair at 1f112e0, whose cores waited 1.3 s in all for the hypervisor, passed at 0.334 against a simulated 0.374. The gap is 0.040, and the governor cut nothing.
 The 0.097 above came with 40 s of waiting and two cuts. What is left is in the heavy plan, which was late 5,769 times against 4,237. The real control's p99, which sets the cutoff, is 56.0 ms against 57.9.
 
+**`real-models` with [full batches](batching.md): late answers.** Three pairs of its first 70 s at a3b2b73 gave 0.531 against a simulated 0.609, so the gap is back at 0.078.
+On the rig, a batch's answers pass through the proxy on the core that is already running the next batch. The simulator sends them at once. `bench/patches/batch-answers-wait.patch` delays them:
+
+| | Harvest | Heavy plans late | Wasted CPU |
+|---|---|---|---|
+| Real | 0.531 | 15% | 29% |
+| Simulated | 0.609 | 2% | 21% |
+| Answers wait 1.5 ms | 0.582 | 7% | 23% |
+| **3 ms, about a time slice** | 0.541 | 12% | 27% |
+| 6 ms | 0.456 | 25% | 34% |
+
+One delay fits all three columns, though it was not measured on the rig. The same 3 ms costs 1f112e0 only 0.007. So the dispatcher's new timing of batches seems to leave no room for it.
+
 **`wide-store`: stray slow reads.** With [turns](store-turns.md), three real pairs give 0.368 and three simulated ones 0.456. A build that logged every read found a tail in the real *control* that the simulator lacks.
 The likely cause is that the rig's store has two threads on one core, so an answer can wait for a time slice behind later calls. `bench/patches/store-loses-its-core.patch` models that with one free number, the share of answers that wait while calls queue.
 These are single pairs of `bench/scenarios/store-neighbors.yaml`:

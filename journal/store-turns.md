@@ -58,6 +58,8 @@ The queueing model has plans of one stage and one part, so it shows only the cos
 The last row was the choice on seeds 1 to 6, and these seeds showed it wrong. They then chose the shipped steps, so they are not fresh for that row.
 Three of the shipped law's five worst cases at 200/s are where the store is half of baseline's time and only the probing trickle runs.
 
+One pair at 3,000 hosts keeps every promise that the simulator tests. Its worst window is 1.020, and its harvest 0.354, against 0.316 before. Many cells then pick a shard's hosts at random, so turns cannot even out each host's load.
+
 ## Against fixed caps
 
 Three simulated pairs, with `feature_hosts: hidden` and `deep_cap`. Harvest is over the uncapped oracle. A cap of 4% holds at 0.274, and 5%, 6% and 8% break latency.
