@@ -71,7 +71,7 @@ func (s service) tallyNew(ctx context.Context) (rest time.Duration, err error) {
 		return 0, err
 	}
 	*done = began
-	return max(usualRest, time.Duration(written)*time.Second/tallyBytesPerSecond), nil
+	return max(2*usualRest, time.Duration(written)*time.Second/tallyBytesPerSecond), nil
 }
 
 // tallyRound takes the stored tallies towards a block, and reports whether they have reached it.

@@ -120,7 +120,7 @@ func (h *Hour) Tidy(now int64) (sound bool) {
 	var scratch coder
 	for _, t := range h.parts {
 		apart := t.cells
-		t.cells = map[row]*cellTally{}
+		t.cells, t.places = map[row]*cellTally{}, nil
 		for key, own := range apart {
 			cuts := changes[key.plan()]
 			next, _ := slices.BinarySearch(cuts, own.units.from+1)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/value/token"
 	"github.com/lanternfeed/ebb/internal/value/uplift"
+	"github.com/lanternfeed/ebb/internal/value/uplift/upliftest"
 )
 
 // tallied adds 300 s of requests, each of which finish completes.
@@ -66,5 +67,17 @@ func BenchmarkAMillionSegments(b *testing.B) {
 		runtime.ReadMemStats(&stats)
 		b.ReportMetric(float64(stats.HeapAlloc)/1e6, "live-MB")
 		runtime.KeepAlive(tally)
+	}
+}
+
+func BenchmarkAddingToAnHour(b *testing.B) {
+	w, segments, records := upliftest.NewWorld(1), upliftest.Drift(0), make([]uplift.Record, 4096)
+	for i := range records {
+		records[i] = w.Request(&segments[w.Rand.IntN(len(segments))]).Record
+		records[i].Version, records[i].First, records[i].HasOutcome = "v1", i%2 == 0, i%2 == 1
+	}
+	hour := uplift.NewHour(uplift.Levels{}, nil)
+	for i := 0; b.Loop(); i++ {
+		hour.Add(&records[i%len(records)], true)
 	}
 }

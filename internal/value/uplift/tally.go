@@ -27,6 +27,7 @@ type Tally struct {
 	// Names are in the form of their keys.
 	segments map[string]*segmentTally
 	cells    map[row]*cellTally
+	places   *places
 	rollouts Rollouts
 	spans    map[Cell][]servingSpan // From an earlier Tally; see Split.
 	byUnit   bool                   // Rows are kept apart by time instead, for an Hour.
@@ -108,17 +109,11 @@ func (t *Tally) count(record *Record, fair bool) {
 		return
 	}
 	t.outcomes += int(indicator(r.HasOutcome))
-	key, s := t.segment(r.Segment)
-	cell := func(r *Record) *cellTally {
-		unit := r.Issued / servingSeconds
-		return t.cell(Cell{key, nameKey(r.Plan), r.Version}, r.Plan, period{unit, unit + 1})
-	}
+	p := t.place(&r)
+	s := p.segment
 	var own *cellTally
-	if enhanced := r.First && r.Delivered; r.Plan != "" && !r.Sticky && (fair || enhanced) {
-		if own = cell(&r); enhanced {
-			t.rollouts.Add(&r)
-			own.serve(r.Served, 1/r.SampleRate)
-		}
+	if r.Plan != "" && !r.Sticky && (fair || r.First && r.Delivered) {
+		own = t.enter(p, &r)
 	}
 	if !fair {
 		t.unnoticed += int(indicator(r.HasOutcome))
@@ -144,7 +139,7 @@ func (t *Tally) count(record *Record, fair bool) {
 	}
 	if r.Refused.Plan != "" {
 		if refused, ok := r.refused(); ok {
-			cell(&refused).add(&refused, n, y)
+			t.cell(Cell{p.key.Segment, nameKey(refused.Plan), refused.Version}, refused.Plan, period{p.unit, p.unit + 1}).add(&refused, n, y)
 		}
 	}
 	if own == nil {
@@ -153,7 +148,7 @@ func (t *Tally) count(record *Record, fair bool) {
 	for d := range record.Draws() {
 		if r.Probability = d.Probability; d.Plan != r.Plan {
 			r.Plan, r.Version = d.Plan, d.Version
-			own = cell(&r)
+			own = t.cell(Cell{p.key.Segment, nameKey(r.Plan), r.Version}, r.Plan, period{p.unit, p.unit + 1})
 		}
 		own.add(&r, n, y)
 	}
