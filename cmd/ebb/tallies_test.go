@@ -18,11 +18,18 @@ import (
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
-// A member goes back to 0.3 with tallies on its disk, passes over a prune's effect on them, and returns.
+// After an upgrade, a member goes back to 0.3 with tallies on its disk, passes over a prune's effect on them, and returns.
 func TestInARollingUpgradeAndBackEveryMemberGivesTheSameValue(t *testing.T) {
 	previous, all := previousVersion(t), newMachines(t, 3)
 	t.Parallel()
-	all.create(false)
+	flags := all.asGroups("")[1:]
+	for _, m := range all {
+		m.program = previous
+	}
+	if all.start(flags...); spawn(t, nil, previous, append([]string{"bootstrap"}, flags...)...).wait() != 0 {
+		t.Fatal("the previous version created no cluster")
+	}
+	all.awaitWhole()
 	key := []byte("key")
 	ledger := must(ledgerclient.New(ledgerclient.Config{Addrs: strings.Split(all.list(), ","), Key: func() []byte { return key }}))
 	defer ledger.Close()
@@ -48,10 +55,10 @@ func TestInARollingUpgradeAndBackEveryMemberGivesTheSameValue(t *testing.T) {
 			return read < 1<<16
 		})
 	}
-	restart := func(program, dir string) {
-		all[2].server.end(syscall.SIGTERM)
-		all[2].program, all[2].dir = program, dir
-		all[2:].start(all.asGroups("")[1:]...)
+	restart := func(i int, program, dir string) {
+		all[i].server.end(syscall.SIGTERM)
+		all[i].program, all[i].dir = program, dir
+		all[i : i+1].start(flags...)
 		all.awaitWhole()
 	}
 	recordNamed := func() error {
@@ -60,8 +67,11 @@ func TestInARollingUpgradeAndBackEveryMemberGivesTheSameValue(t *testing.T) {
 	}
 
 	fillLedger(t, all[0].addr, 50_000)
+	for i, m := range all {
+		restart(i, "", m.dir)
+	}
 	awaitTallies()
-	restart(previous, all[2].dir)
+	restart(2, previous, all[2].dir)
 	requireAgreement()
 	pruned := time.Now().Add(time.Second - 48*time.Hour).Truncate(time.Second)
 	all.operate("Deleted", "ledger", "prune", "--yes", "--before", pruned.Format(time.RFC3339))
@@ -71,7 +81,7 @@ func TestInARollingUpgradeAndBackEveryMemberGivesTheSameValue(t *testing.T) {
 		if requireAgreement(); all[2].program == previous && !errors.Is(recordNamed(), ledgerclient.ErrUpgrading) {
 			t.Fatal("a named outcome was not put off")
 		}
-		restart(next.program, next.dir)
+		restart(2, next.program, next.dir)
 	}
 	awaitTallies()
 	requireAgreement()
