@@ -3,7 +3,9 @@ package ledger
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -138,4 +140,29 @@ func TestAReportSaysThatItHasRecordsFromBeforeAPrune(t *testing.T) {
 			t.Errorf("since %v, remnants are %v", since, got.Remnants)
 		}
 	}
+}
+
+func TestALargeKeptTallyComesThroughABackupWhole(t *testing.T) {
+	t.Parallel()
+	from, to, data := newCluster(t, 1), newCluster(t, 1), make([]byte, 2*pieceBytes+7)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
+	large := newTally(tallyHead{Hour: 5, Kept: true, Assignments: 1}, data)
+	for _, proposal := range large.proposals() {
+		must(0, service{Node: from.hosts[0].node}.proposeTallyStep(patient(t), proposal))
+	}
+	to.restore(from.backup())
+	var got []byte
+	if edited(to.backup(), func(part *ebbv1.ScanPart) { got = append(got, part.GetTally().GetData()...) }); !bytes.Equal(got, data) {
+		t.Errorf("%d bytes of %d came through, or they differ", len(got), len(data))
+	}
+}
+
+// The file has the hours of sendHistory, as kept tallies of version 0.4.
+func TestKeptTalliesOfEarlierVersionsAreRead(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	c.restore(must(os.ReadFile("testdata/kept-0.4.backup")))
+	var want ledgerclient.Report
+	must(0, json.Unmarshal(must(os.ReadFile("testdata/kept-0.4.json")), &want))
+	c.requireReport(0, &want)
 }
