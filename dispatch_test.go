@@ -282,7 +282,7 @@ func TestExtraWorkThroughADispatcher(t *testing.T) {
 		}
 	})
 
-	t.Run("calls and replies of up to 16 MB pass several at once, beside leases and records", func(t *testing.T) {
+	t.Run("calls and replies of 4 MB pass several at once, beside leases and records", func(t *testing.T) {
 		token := ""
 		for token == "" {
 			token = s.await("enhanced").Token
@@ -290,7 +290,7 @@ func TestExtraWorkThroughADispatcher(t *testing.T) {
 		var served atomic.Int32
 		var callers sync.WaitGroup
 		for i := range byte(4) {
-			in := bytes.Repeat([]byte{i}, []int{16, 4, 4, 4}[i]<<20-16)
+			in := bytes.Repeat([]byte{i}, 4<<20-16)
 			callers.Go(func() {
 				for range 2 {
 					expect(t, s.run(t, "a", func(ctx context.Context) (string, error) {
@@ -308,6 +308,14 @@ func TestExtraWorkThroughADispatcher(t *testing.T) {
 			}
 		}
 		callers.Wait()
+	})
+
+	t.Run("a call and its reply may have 16 MiB, and no more", func(t *testing.T) {
+		in := bytes.Repeat([]byte{1}, 16<<20-16)
+		expect(t, s.run(t, "a", func(ctx context.Context) (string, error) {
+			out, err := invoke(ctx, ebb.Stage(ctx, "rank").Invoke, "/t/Sign", in)
+			return string(bytes.TrimPrefix(out, in)), err
+		}), "r")
 		expectCause(t, s.run(t, "a", chain("", func(store, _ *ebb.Step) { store.In = &anypb.Any{Value: make([]byte, 17<<20)} })), "limit")
 		s.handlers.Store("/t/JustOver", func(context.Context, []byte) ([]byte, error) {
 			return proto.Marshal(wrapperspb.Bytes(make([]byte, 16<<20)))

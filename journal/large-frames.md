@@ -33,3 +33,8 @@ Small calls beside 100 calls of 1 MB a second had a p99 of 2.7 to 3.7 ms, agains
 Beside calls of 16 MB it was 8.4, 9.2 and 36.5 ms, and two calls failed in that last run. HAProxy had 18.5 to 23.2.
 
 A call of 16 MB has a median of 50 ms against nginx's 43, since the relay sends nothing on until all has arrived. It must: it binds the call to a gate as late as it can.
+
+## A test that changed twice
+
+The test of four calls of 4 MB beside leases was first given one call of 16 MiB. Under the race detector on a machine with a load of 90, its leases then ran out once: the whole cluster is one process,
+and two thirds of its time was in the detector's handling of the large buffers. It has its old workload again, and 16 MiB has a test of its own that asserts nothing about leases.
