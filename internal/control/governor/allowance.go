@@ -39,7 +39,8 @@ func (d Demand) first() float64 { return max(leastFirst, firstShare*d.Offered) *
 func (d Demand) early() bool { return d.Heard < firstMeasure }
 
 // Thin reports whether there are too few requests for even gross harm to show while a plan grows. It then gets all that it asks for.
-func (d Demand) Thin() bool { return d.Offered < leastWatched }
+// The first reports understate the rate, so they never count as thin.
+func (d Demand) Thin() bool { return d.Offered < leastWatched && d.Heard > partialStart }
 
 // RestoreAllowance takes what [Allowance.Shown] returned.
 func RestoreAllowance(attempts, runs float64) Allowance {

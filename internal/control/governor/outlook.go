@@ -54,7 +54,7 @@ func (s *Scope) Slowdowns(plan string) (list []*pb.CutStatus) {
 
 // pace counts only the part of the plan that no cut holds back, since the rest shows nothing.
 func (w *work) pace() float64 {
-	if !math.IsInf(w.most(), 1) || w.at.signals[failures].spell != nil || w.at.response.gross > 0 {
+	if !math.IsInf(w.most(), 1) || w.at.signals[failures].spell != nil || w.at.response.gross > 0 || w.at.signals[latency].backlog(w.at.latest) > 0 {
 		return 0
 	}
 	return w.at.response.pace() * (1 - w.winners.mean())

@@ -27,8 +27,8 @@ type response struct {
 	doses []*dose // in the order of their terms
 	// queue is the mean queue at the busiest hosts. The fuller that is, the more latency wanders by itself.
 	queue float64
-	// clumping is how many times more a reading varies than one of independent requests.
-	clumping float64
+	// noise is how many times more readings vary than that queue would make them.
+	noise float64
 	// missed is how far the last reading was from the fit, and wander the variance that base has been seen to gain in a second.
 	missed, wander float64
 	// load is the one that base is for.
@@ -58,7 +58,7 @@ type dose struct {
 }
 
 func newResponse(lag time.Duration) *response {
-	r := &response{span: inSeconds(readingLags * lag.Seconds()), clumping: firstClumping}
+	r := &response{span: inSeconds(readingLags * lag.Seconds()), noise: 1}
 	r.fit.reset(base, 0, baseVariance)
 	r.fit.reset(perLoad, 0, perLoadVariance)
 	r.fit.reset(perWork, 0, perWorkVariance)
@@ -139,7 +139,7 @@ func (r *response) relativeLoad() float64 {
 	}
 	change := math.Log(r.requests.rate() / r.load)
 	if r.load == 0 {
-		r.fit.mean[perLoad], r.clumping = swellPower*r.queue/(1+r.queue), leastClumping+queueClumping*square(r.queue)
+		r.fit.mean[perLoad] = swellPower * r.queue / (1 + r.queue)
 		change = 1 / math.Sqrt(r.requests.count)
 	} else if math.Abs(change) < nearLoad {
 		return change
@@ -171,7 +171,7 @@ func (r *response) learn(x []float64) (taken bool) {
 
 	// Misses that differ are chance. Misses that agree, though the plans have not grown, are the fleet's own drift.
 	surprise := min(square(miss-r.missed)/(variance+2*chance), mostSigmas*mostSigmas)
-	r.clumping = max(r.clumping*(1+(surprise-1)*(1-fade(r.times.span(), readingClumpMemory))), 1)
+	r.noise = max(r.noise*(1+(surprise-1)*(1-fade(r.times.span(), readingClumpMemory))), 1.0/leastClumping)
 	if r.eased(x) {
 		r.wander += (miss*r.missed/r.times.seconds - r.wander) * (1 - fade(r.times.span(), readingClumpMemory))
 	}
@@ -235,7 +235,7 @@ func (r *response) evidence(share func(*dose) float64) float64 {
 
 // chance is the variance of the mean of some times.
 func (r *response) chance(times sample) float64 {
-	return ratio(r.clumping*max(times.variance(), leastSpread*leastSpread), times.count)
+	return ratio(r.noise*(leastClumping+queueClumping*square(r.queue))*max(times.variance(), leastSpread*leastSpread), times.count)
 }
 
 // jitterOf is the slowdown of some times that timers and schedulers can account for.

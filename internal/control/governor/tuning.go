@@ -114,7 +114,7 @@ const (
 const (
 	// A reading has leastReading requests, and spans readingLags of the scope's lag. Their times are taken to vary by at least leastSpread.
 	leastReading, readingLags, leastSpread = 200, 0.6, 0.1
-	// Until it is learned, a reading's clumping is leastClumping, plus queueClumping times the square of the hosts' queue.
+	// A reading's clumping is expected to be leastClumping, plus queueClumping times the square of the hosts' queue.
 	queueClumping, readingClumpMemory = 2.7, 30 * time.Second
 	// How latency follows the number of requests is first taken from that queue too. It is trusted within nearLoad.
 	perLoadVariance, nearLoad = 0.1, 0.3
