@@ -6,6 +6,9 @@ One file for each design decision: the problem, what was tried, and what failed.
 ## Policy and safeguards
 
 - [One governor in place of five guards](one-governor.md)
+- [Judging growth by regression](safe-start-by-regression.md)
+- [Three gains in the cutoff](cutoff-gains.md)
+- [The last windows of a zone that dies](latency-of-a-zone-that-dies.md)
 - [One limiter, and which restraints are needed](one-limiter.md)
 - [Prices from a sample of offered requests](prices-from-a-sample.md)
 - [Which p99 the cutoff comes from](cutoff-windows.md)

@@ -21,6 +21,8 @@ These are three pooled pairs of `ebb lab sim zone-loss --pairs 3 --duration 50`,
 - **Gate 1** fails whenever some L is between 100 times the two means, or a little more, as ordinary slow requests add about 0.2%. Here that is about one time of crash in two. Every millisecond of mean wait adds about a tenth to that chance, so only a system that never waits for a plan is safe.
 - **Gate 2** is of replies that are labeled baseline. The checker puts every request that is not labeled enhanced there, the lost ones too, while coverage halves the number that they are divided by. With no added wait at all, the control's 91 would still be 0.92% by themselves.
 
+In `ebb lab sim ordinary-day --hosts 19 --shards 1 --random-faults 200 --seed 9500000 --pairs 1`, 17 schedules failed, by 1.00 to 1.97%. The worst window of each holds the instant of a zone's crash.
+
 ## Options
 
 | Option | Why not |

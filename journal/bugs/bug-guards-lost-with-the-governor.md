@@ -39,6 +39,7 @@ The workload is `ramp` in `policy/frontends_test.go`, where baseline's time doub
 
 Expecting the rise was rejected because it hides harm. When a plan's harm took over from the fleet's own rise, the plan had made baselines 1.46 to 1.74 times slower before it was cut, against 1.17 to 1.34 without it (eight seeds; the test is in the patch).
 So probes still take 17 s in 100 of this ramp, and `TestAFleetThatSlowsByItselfIsNeverCut` is expected to fail.
+With [the regression](../safe-start-by-regression.md) they take 13 s, and leave 698 attempts a second.
 
 ## What they cost elsewhere
 

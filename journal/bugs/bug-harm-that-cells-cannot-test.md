@@ -15,10 +15,22 @@ One simulated pair each of `steady`, `moving-tail`, `hidden-store` and `ordinary
 
 Where only some cells see a harmless slowdown of the whole fleet, it now costs one probe of all of them.
 
-## A cell that starts under harm (open)
+## A cell that starts under harm (fixed)
 
-A cell takes its first 3 s for usual. In a settled fleet its plans run at their full rate by then, so harm that they do from the start is never seen there. `TestACellThatStartsUnderHarmIsCut` is expected to fail.
-The leader sees it only if the cell is large, and then cuts every cell.
+A cell took its first 3 s for usual. In a settled fleet its plans run at their full rate by then, so harm that they did from the start was never seen there.
+Now a first level stands only if it is no worse than some time without the plans. A cell that has had no such time stops them once, for about a second.
 
-A probe at each cell's start would find it. That would also stop plans whenever a cell moves to another relay, and just after every small cluster starts, so it was not added unmeasured.
-It would be cheaper for clients to hand a new dispatcher the usual level of their cell or of the fleet, and to probe only a cell that starts clearly above it.
+That alone also probed after every change of dispatcher. So clients now carry the cell's levels, cuts and cutoffs to the next one. These are single simulated pairs, and other changes came between the columns.
+
+| Harvest | Before | A probe at each start | With the handover |
+|---|---|---|---|
+| `controller-loss` | 0.574 | 0.543 | 0.583 |
+| `tight-cap` | 0.733 | 0.690 | 0.754 |
+
+At first a client dropped its cuts as soon as the new dispatcher spoke, a moment before that had heard of them. On real processes the plan then failed requests again at each takeover. The client now keeps them meanwhile.
+
+On real processes, with the tester's mock, cells with a third and with a twentieth of the traffic were started under harm. Each was cut, and only that cell.
+
+## What is left
+
+Six cells of 80 requests/s that share one slow dependency were cut everywhere after about 15 s in one run. In another, p99 stayed at 58 to 67 ms, against 51, for the remaining 90 s. The cause is not known.

@@ -19,4 +19,5 @@ On 24 pairs that were not used to choose, those over the limit fell from 14 to 7
 `TestEveryStartOnBusyClientsKeepsP99` shows it. The likely cause, not proved: the first 3 s count as usual although plans already run in them.
 
 In two simulated pairs each, `steady`, `mass-reclaim` and `bottleneck-shift` were unchanged, and `moving-tail` fell from 0.541 to 0.519.
-The rate of healthy starts that are held back was not measured again.
+
+**Since then.** That rule held back 9 of 200 healthy starts, and still broke 24 of 96 busy ones. [A regression](../safe-start-by-regression.md) has replaced it. The first 3 s were only a part of the cause: the governor's own messages were another.
