@@ -44,3 +44,18 @@ The code of 8c63996.
 | `full-size-day --hosts 300` | 0.60 | not run | 0.593 | latency broken | Zone c has 1.3% over the limit from 95 to 100 s, at a load of 1.24 after zone b's loss. |
 
 `big-hosts` was stopped halfway, and is not scored. It costs several times what it did, since each part of a plan now calls every shard.
+
+## With prices by zone, and loans
+
+[The entry on lending](lending-replicas.md) says what each change gains.
+
+| Scenario | Code | Target | Harvest | Verdict | Notes |
+|---|---|---|---|---|---|
+| `lopsided-replicas` | e01c2ea | 0.60 | 0.629 | pass | |
+| `zone-loss` | e01c2ea | 0.60 | 0.647 | inconclusive | All three checks are met. The killed zone's last window has 1.25% over the limit. |
+| `ordinary-day` | 9d88470 | 0.65 | 0.636 | pass | Both checks are met. |
+| `big-hosts` | 05cc639, with fewer searches for hopeless orders | 0.85 | 0.711 | pass | Under 0.1% of bytes leave their zone. |
+| `full-size-day` | 05cc639 | 0.60 | 0.564 | latency broken | The killed zone's last window has 1.18% over the limit. Deep coverage is met, at 0.096. |
+| `full-size-day --hosts 300` | e01c2ea | 0.60 | 0.445 | inconclusive | The governor holds all of zone c back from 29 to 82 s. |
+
+The two runs of 05cc639 are from before the cutoff followed rising load.

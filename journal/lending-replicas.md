@@ -13,8 +13,22 @@ In `zone-loss` from 48 to 60 s, we expected the same cause, and were wrong:
 |---|---|---|
 | The dead zone's clients stayed in the count for 15 s, at the survivors' higher rate | The replicas' price was 0.11 where 0.07 clears, and they were 59% busy | Fixed: each zone has its own count, and they are 83% busy |
 | The cutoff does not follow the rise in load | Late replies end at 32 ms, and p99 is 61 ms | Not a matter of zones |
-| The governor tests whether extra work caused that rise | 6% to 18% of requests are throttled from 56 s | Likewise |
-| Two quiet periods | 3% of requests | Likewise |
+| The governor tests whether extra work caused that rise | Half of the attempts are throttled from 56 s, which costs about 0.07 | Likewise |
+| Two quiet periods | 3% of requests, or about 0.02 | Likewise |
+
+## What each change gains
+
+One build, with each part switched off by a patch:
+
+| | `lopsided-replicas` | `zone-loss` | The same, from 48 to 60 s |
+|---|---|---|---|
+| Neither | 0.465 | 0.584 | 0.452 |
+| Prices by zone | 0.518 | 0.589 | 0.462 |
+| Loans | 0.613 | not run | not run |
+| Both | 0.615 | 0.597 | 0.462 |
+| Both, in a later build whose cutoff follows rising load | 0.629 | 0.647 | 0.578 |
+
+So loans are nearly all of the gain while bytes are free. Prices by zone matter where loans do not pay, and the busier replicas in `zone-loss` earned no more than noise.
 
 ## Prices
 
@@ -39,3 +53,11 @@ With 30,000 gates in 1,200 named cells, a third of them with no replica, forming
 - Replicas were first cut into equal parts, and a zone with very few requests could never afford one. A borrower now takes a part of its own size.
 - Clients of a zone with no gates at all joined other zones' cells. That hid their bytes from the price, and their demand from the advice. They now have a cell of their own.
   Where replicas are fewer than zones, more dispatchers therefore share each. The simulator has gates in every zone, so that cost is unmeasured.
+
+## Cell size
+
+We changed no limit on a cell's size, and tried no other.
+
+- `ordinary-day` names cells of 25 hosts, and harvests 0.636. With `--form-cells`, two zones rise from 0.64 and 0.69 to 0.68 and 0.76. But the governor held the third zone's one cell back for 50 s, so the fleet had 0.581. A larger cell makes each such mistake dearer.
+- `big-hosts` harvests 0.711, and its cells are bounded by a dispatcher's core. In a cut of one zone, a feature shard's spare time was 0.40 of its cores by the oracle. Baseline's own messages take 0.07, and the core that is kept free 0.03. Extra work fills about 0.25, a fifth of it with messages.
+- A profile of that cut showed a dispatcher searching for hopeless orders after every frame, in the square of the orders booked. Spacing the searches out took the pair from 260 to 182 CPU-seconds, and harvest from 0.763 to 0.757. The simulator does not slow a busy dispatcher, so no score had shown it.

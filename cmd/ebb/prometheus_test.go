@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"github.com/prometheus/client_golang/prometheus/testutil/promlint"
 
+	"github.com/lanternfeed/ebb"
 	"github.com/lanternfeed/ebb/ebbprom"
 	"github.com/lanternfeed/ebb/internal/ops/trialca/catest"
 	"github.com/lanternfeed/ebb/transport"
@@ -68,6 +69,7 @@ func TestPrometheusScrapesEveryRole(t *testing.T) {
 		spawnEbb(t, append(args, "--http", targets[len(targets)-1])...)
 	}
 	front := startService(t, issue(transport.Client), callOverHTTP, relay)
+	startServiceOf(t, ebb.Config{Relays: []string{relay}, Zone: "a", Cell: "east", Transport: issue(transport.Client), Logger: quiet}, callOverHTTP)
 	registry := prometheus.NewPedanticRegistry()
 	registry.MustRegister(ebbprom.Client(front.Client))
 	client := httptest.NewServer(promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
@@ -91,10 +93,11 @@ scrape_configs:
 		code, body := fetch(http.DefaultClient, http.MethodGet, "http://"+addr+"/api/v1/query?query="+url.QueryEscape(expr), nil)
 		return code == http.StatusOK && json.Unmarshal([]byte(body), &answer) == nil, len(answer.Data.Result)
 	}
-	for _, expr := range []string{"sum(up) == 5", "ebb_coverage_ratio > 0", "rate(ebb_gate_extra_cpu_seconds_total[1m]) > 0", "ebb_relay_clients == 1",
+	for _, expr := range []string{"sum(up) == 5", "ebb_coverage_ratio > 0", "rate(ebb_gate_extra_cpu_seconds_total[1m]) > 0", "ebb_relay_clients == 2",
 		"count(abs(ebb_certificate_expiry_timestamp_seconds - time() - 3000) < 600) == 4",
 		"ebb_ledger_assignments > 0", "ebb_cap_used_per_second > 0", `ebb_client_requests_total{label="enhanced",plan="better"} > 0`,
-		`ebb_client_failures_total{cause="unavailable",plan="better"} > 0`, `ebb_gate_failures_total{cause="unavailable",plan="better"} > 0`, "ebb_dispatcher_orders_total > 0"} {
+		`ebb_client_failures_total{cause="unavailable",plan="better"} > 0`, `ebb_gate_failures_total{cause="unavailable",plan="better"} > 0`, "ebb_dispatcher_orders_total > 0",
+		"count(ebb_zone_price) == 2", `sum(max by (ebb_zone) (ebb_advised_cores{pool="model"})) > 0`} {
 		eventually(t, expr, func() bool { _, series := query(expr); return series > 0 })
 	}
 
