@@ -117,6 +117,7 @@ func (w *world) settle(within time.Duration) (a, b float64) {
 }
 
 func TestLargerUnitsAndMoreTrafficTakeNoMoreOfAFullPool(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, twoServices, "a", "b")
 	w.tenants[1].unit, w.tenants[1].rate = 1000, 3000
 	if a, b := w.settle(time.Minute); math.Abs(a-b) > 0.08 || a+b < 0.9 {
@@ -125,6 +126,7 @@ func TestLargerUnitsAndMoreTrafficTakeNoMoreOfAFullPool(t *testing.T) {
 }
 
 func TestAShareIsLentWhileUnusedAndBackWithinSeconds(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, twoServices+"services: {a: {shares: {model: 80%}}}", "a", "b")
 	a, b := w.settle(time.Minute)
 	whole := a + b
@@ -142,6 +144,7 @@ func TestAShareIsLentWhileUnusedAndBackWithinSeconds(t *testing.T) {
 }
 
 func TestALimitOnOnePlanLeavesTheRestOfThePoolToOthers(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, twoServices, "a", "b")
 	w.settings.Scoped = []*pb.LoggedChange{{Number: 1, Kind: pb.ChangeKind_CHANGE_KIND_SCOPED_LIMIT, Plan: "A", Limit: 0.2}}
 	if a, b := w.settle(time.Minute); a < 0.15 || a > 0.23 || b < 0.7 {
@@ -157,6 +160,7 @@ func TestALimitOnOnePlanLeavesTheRestOfThePoolToOthers(t *testing.T) {
 }
 
 func TestASuccessorNeverGoesOnWithTermsThatHaveAStoppedPlan(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, twoServices, "a", "b")
 	w.run(20 * time.Second)
 	w.settings.Scoped = []*pb.LoggedChange{{Number: 1, Kind: pb.ChangeKind_CHANGE_KIND_SCOPED_STOP, Plan: "a"}}
@@ -167,6 +171,7 @@ func TestASuccessorNeverGoesOnWithTermsThatHaveAStoppedPlan(t *testing.T) {
 }
 
 func TestAPlansCostAndWithdrawalFollowItBetweenServicesAndLeaders(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, twoServices, "a", "b")
 	w.run(20 * time.Second)
 	w.all.Inherit([]*pb.SavedWithdrawal{{Plan: "a"}})
@@ -191,6 +196,7 @@ func TestAPlansCostAndWithdrawalFollowItBetweenServicesAndLeaders(t *testing.T) 
 }
 
 func TestEachServiceHasItsOwnLimitOfEndpointsAndOnlyItsOwnTerms(t *testing.T) {
+	t.Parallel()
 	var pools, caps, plans strings.Builder
 	for i := range config.MaxListed {
 		fmt.Fprintf(&pools, "  pool%d: {kind: reserved}\n", i)
