@@ -39,3 +39,10 @@ A suspend also moves the wall clock against Go's monotonic one, and both of thos
 
 With 32 cores doing nothing but beginning and ending calls, the one shared counter costs each 3.5 µs, at 9 million calls a second in all. Packing three counters into one word changed that
 by only a tenth. Striping it would make the gate's view of free cores approximate, and was not built; [a later design](many-cores-calling.md) keeps the one counter and touches it less.
+
+## The rates of polling
+
+Go reads its sockets only when a processor is idle. So when work fills every processor, `Yield` makes the runtime poll, every
+80 µs in extra work. On a one-core host baseline's `Yield` polls too, every 400 µs, so that the gate can answer its dispatchers,
+and less often once the host is over 65% busy. If a poll lets one baseline call overtake another, baseline stops polling for a minute.
+So a one-core server that runs one call at a time wastes less extra work.
