@@ -41,3 +41,8 @@ A fuzz test holds it to that.
 
 Mending made one case worse. Told to respect the backend's stream limit, net/http's client hung in the case with that limit until the calls timed out.
 The unmended proxy passes that case and the one with retired connections, which make under 2,000 calls between them. It failed only in runs of several seconds.
+
+## What the proxy cannot parse
+
+The caller's `Ebb-*` headers are taken out. What the proxy cannot read passes unchanged: another protocol, malformed HTTP, or more headers than common servers take (a line of just over 1 MiB, or an HTTP/2 block of 17 MiB).
+In HTTP/1 that it cannot read, a line like an `Ebb-*` header resets the connection. So does such a block on an HTTP/2 connection that has already had one. A backend that reads a body as a request must grant nothing for `Ebb-Extra`.

@@ -29,3 +29,8 @@ That costs up to a sixth of the harvest under steady traffic, and nearly all of 
 The ratios that remain, of about 1.1, are 2 to 5 ms on a machine that was overloaded, with the callers of extra work in the same process. Rationing did not lower them under steady traffic,
 so they are probably not waits for a slot. They have not been measured on an idle machine.
 Withdrawing is all or nothing. Keeping more slots free by itself might harvest more, and was not built.
+
+## The length of a backoff
+
+- The first 20 calls are not judged by their time. After them, short rests with no warning teach the proxy baseline's own pace.
+- One spell of waits, such as a pause of the backend, rests extra work for at most 400 calls. Each further spell may rest it four times as long, until calm times have made up for them all.

@@ -55,3 +55,12 @@ If it holds every call that would set a new record, it delays baseline behind ex
 the kernel picks one for each connection, so no total that has passed once proves that it will pass again. Only the operator knows that limit, and `--slots` is where to state it. `TestABackendThatIsFullBelowItsSlotsRefusesNoBaseline` shows the first refusal.
 
 **Tests.** `internal/host/admission`, `refusals_test.go` and `connections_test.go` in `internal/host/proxy`, and `TestAdmitWaitsForTheSlotThatExtraWorkHas`.
+
+## The rules that resulted
+
+| Case | What the proxy does |
+|---|---|
+| Extra work, a warm-up call or a probe has the slot that a baseline call would have had | Holds the call until a slot is free. If none is after a second, or twice the slowest recent extra call, it sends the call anyway. |
+| The held call shares an HTTP/2 connection | Lets the data of earlier calls overtake it. It sends the call at once if holding it could delay one that need not wait, as when held data uses up the connection's flow-control window while an earlier request is still being sent. A full server may then refuse it. |
+| A call is still refused beside one of them | Passes the refusal on. It never sends a call twice, since the server may have run it. Over HTTP/2 and gRPC, it then holds calls at that lower limit. |
+| An HTTP/1 server refuses a call and closes its connection, while those calls take its connections past `--slots` | Takes it to count idle connections too, as `uvicorn --limit-concurrency` does. It keeps extra work under that many connections, and holds baseline while extra work has the last one. It tests the limit again after 30 s. |
