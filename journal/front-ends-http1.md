@@ -60,3 +60,19 @@ A body that a plan has begun to read is left to the collector, since the plan ma
 
 The raw system calls that avoided waking the runtime's monitor thread were then removed. In three runs on three busy cores, the front without them was 27 to 42 µs quicker over HTTP/1, and within 15 µs over gRPC.
 They had gained 25 to 50 µs on 22 idle cores, which was not measured again.
+
+## The pool's rules
+
+No request is ever sent twice. The front keeps at most one idle backend connection for each caller's connection. A hold closes neither, and meanwhile other callers may use the backend's.
+
+| Situation | What the front does |
+|---|---|
+| A caller has no idle backend connection | A request on a route, a `GET` or a `HEAD` borrows another caller's, if its last answer was 2xx. Any other request uses only a connection that has never been shared. |
+| Dials fail | A request waits up to 5 s for any connection that still works. If there is none, it fails at once. |
+| The backend closes an idle connection, as during a hold | It dials for the caller's next request. The caller keeps its connection. |
+| The backend closes a connection without answering | It closes the caller's in the same way, so the caller's own rule for retries applies. |
+| The backend may be about to close | It uses that connection only if a dial fails. This applies within half a second of a `Keep-Alive` timeout, when a hold has brought the idle time to a whole second, and to a request with side effects after an answer that was not 2xx. |
+| The backend's name cannot be looked up | It dials the address that last worked. |
+| Callers dial for each call | It closes the backend's connection as soon as baseline's answer is read, since an idle one occupies a worker in some servers. |
+| A request is pipelined behind a hold | The hold ends. |
+| `Upgrade` or `CONNECT`, as for a WebSocket | Bytes are copied both ways on a connection of their own. If the backend declines, the connection ends with its answer, and a request pipelined behind it is not sent. The front itself declines an upgrade to `h2c`. |

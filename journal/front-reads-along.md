@@ -44,3 +44,7 @@ which errs towards the latency promise.
   and clients applied them to the requests inside the roll-out. Clients now count every request.
 - Of the two full runs of the guide since, one gave an uplift of 0.187 (0.117 to 0.256) and one 0.104 (0.050 to 0.159), against a true 0.213. In the second, the 55 held-out requests
   scored 0.867 against 0.779 for all others, which chance gives 2 times in 10,000. No cause was found. Three runs of the example, with 125 to 186 held out, all held the truth.
+
+## The aim was missed
+
+The front [adds over 200 µs](../docs/front.md#speed), against the aim of 150 µs. It is one more hop, and on the VM that was measured, most of a hop's time is the waking of an idle core.

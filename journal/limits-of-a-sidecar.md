@@ -40,3 +40,11 @@ application has made and that it has yet to write. The server has seen no byte o
 | Pass the connection to the next process | A drained pod has no next process. |
 
 A service that uses `ebb agent` has no such connection.
+
+## When a draining front sends GOAWAY
+
+Extra work stops and `/readyz` fails. Connected callers are asked to reconnect, with `Connection: close` or GOAWAY. The GOAWAY refuses no call, but some libraries, such as Node's and httpx, fail calls that they have in hand at any GOAWAY.
+So a caller that is not gRPC gets it right behind its last open call's answer, or when idle a second into the drain, provided that it has not had two calls at once for a second. After 10 s it need only have none open, and after 15 s it gets it anyway. A `--drain` under 20 s shortens those times in proportion. If such a caller is still there and idle 250 ms later, a second one names its last stream. An idle caller is pinged first. If it neither replies nor calls in 5 s, which the drain waits for, it gets both together. Old and new connections are still served until
+no request has been in hand for 3 s and every answer has been delivered, or for `--drain` at most.
+
+A caller that connects during the drain, as it may until its load balancer has seen `/readyz` fail, is asked in the same way after 20 s, or half of the time left if that is less. If requests stop sooner, such an HTTP/2 caller is asked then, and the front waits 3 s more. These times are fitted to `--drain`, so set it below the time after which the front is killed, which is 30 s by default in Kubernetes.
