@@ -75,3 +75,17 @@ A cutoff a tenth longer gains 0.015.
 - That the early figure for waste, 9%, was right. The checker counted all work for an enhanced request as used.
 - That a host closed by baseline is a lost host. On separate machines shards ran at 75%, closed now and then, and 3% of requests lost their second choice.
 - That the dispatcher could share two cores with the rest of the control plane on separate machines. There it got 0.20 to 0.24, and with eight cores 0.59.
+
+## Details of the design in 0.4
+
+A plan in one part costs its front end two frames. A chain in four parts costs nine, however many stages it has. A slow plan costs one more.
+Answers of the last stage that are under 32 KiB leave together, in one write, unless one is an error.
+
+When baseline takes a job's core for longer than about two round trips, the gate says so and the step also goes to another host, three in all at most. The first answer counts, and the others are cancelled.
+So **a handler may run more than once**, and the losing copies count as waste. Work that draws on a cap with a price is not copied, and nor is a step whose handler may forward to it:
+any step of a plan that has not called that stage itself in the last 10 s, or whose handlers have.
+A stage with `or:` goes to a replica 1.5 ms before the last moment at which that can still finish, and up to 3 ms sooner still if its own pool is busy. The replica is one of the three hosts, and gets priced work only if no other host has it.
+A job on a host with two spare cores stays there, unless baseline takes its core.
+
+Each client tells its dispatcher how its baselines fared, at most every 150 ms, and every 1.25 s while it attempts no plans. The dispatcher runs its cell's [governor](../docs/policy.md#the-governor) on those reports, and measures the cell's own p99 and any sudden fall in it.
+It sends the resulting cuts and cutoffs to its clients, which keep to them for 5 s unless they are repeated.
