@@ -58,3 +58,9 @@ for the last copy first, and so counts that copy's bytes too. It also fails if o
 
 About one run in fifteen copied 1.9 to 2.3 times the database, against 1.7. After an election, the old leader's last probe still showed the old term for up to 12 ticks, so the copy began
 afresh from the new leader. A voter with cached tables is now waited for. Then 80 runs of 80 copied 1.65 to 1.75 times (`EBB_TEST_SWEEPS=1 go test ./internal/quorum -run OutlastsTheLog -v -count 80`).
+
+## How a copy resumes
+
+- If the log has moved on by the time a copy ends, the node copies again, and fetches only the tables that are new.
+- A copy resumes after either end is killed or loses power. Only the table that was in transit is sent again.
+- No two nodes have the same files, so the copy goes on from the same node after another has become leader. While that node is down the copy starts afresh from the leader, and it goes back if the first returns with less left to send.

@@ -44,3 +44,11 @@ Files that spanned every table were all rewritten by each compaction, which need
 
 Each `members replace` took a vote away at once, so two left one voter. Keeping the old voter until the new one votes would be kinder, but needs more seats than nodes, and does not help when the old one is dead.
 Instead no change may leave a write on fewer disks than the seats promise. The same rule holds an emptied node back in a group of five, where two rejoining at once had left writes on two disks.
+
+## Scans and repairs in 0.4
+
+Each node reads its whole database for damage when it starts, at a tenth of the speed that it could. It then rests ten times as long as that took, and at least a minute (2 s after a read error), and reads it again.
+If no node has a sound one for 10 s, a damaged node stops, and takes each key from its own database or from a peer's damaged one. That needs room for two more copies, two databases whose
+files can be read, and no key that is damaged in both. If they stopped at different entries, the older is first brought forward. Its log must reach that far, and it must load: a ledger may take its latest records from the peer for that, but nothing else. It tries again after twice as long each time.
+
+A node that has filled its own disk drops its data and rejoins within about 10 s, once a prune has made the others' databases an eighth smaller than its own.
