@@ -54,3 +54,8 @@ On loopback, simulated `deep-rich` is steep in the front end's cost: 0.48 at non
 
 The hypervisor took 30 s from the first pair of `before-dispatch`. A second run of its `steady` with no distance, with nothing stolen, gave 0.622, where the simulator has 0.594.
 With the dispatcher, real and simulated harvest are 0.678 and 0.658 in `steady`, 0.631 and 0.624 at 2 ms, 0.580 (one pair) and 0.534 in `deep-rich`, and 0.504 and 0.479 at 2 ms.
+
+## The time of a stop
+
+With 3 servers and 50 gates under TLS, the worst of 10 stops started its last extra work 36 ms after the command was launched, and was confirmed after 307 ms
+(`go test ./cmd/ebb -run '^$' -bench Stop -benchtime 10x`, 32-core AMD EPYC VM, loopback, before the release e6f8121 and so with no dispatcher).
