@@ -33,3 +33,16 @@ A seal holds the log up for about 20 ms, which is most of the p99 of 28 ms at 20
 ## What the fault test found
 
 Cutting a node's writes while its reads stayed open made it hang for ever on closing: gRPC's `Send` then ignores its context. The group now closes the connection when the context ends.
+
+## A node's memory, and its reserve of disk
+
+Over ten minutes at 200,000 records/s, the largest node took 273, 284, 318, 336, 281, 348, 361, 377, 342 and 343 MiB.
+
+A node that keeps up needs about 400 MiB at most: 160 for pebble's memtables and cache, up to 200 for Go's heap, and 30 that `malloc` holds. At `--rate 400000 --batch 2000 --for 70s`, on 32 busy cores,
+the largest stayed between 261 and 303 MiB. Built without cgo, as the image is, it took 430 to 660 MiB at `--rate 600000`. A leader that cannot keep up holds at most 250,000 decoded records and reads 32 batches at a time, and refuses the rest:
+a lone node on one core peaked at 510 MiB while 1,024 callers each offered 10,000 records again and again for 12 s.
+
+Records are refused, with an error that says so, while a majority of the voters has under 1 GiB free (a tenth of a disk under 10 GiB, but at least 16 MiB or a third).
+A leader that alone is so short refuses them for a second or two, and hands over. While other nodes are down, records are refused too once a node that the majority needs has under 192 MiB free, or three quarters of its reserve. Reads, backup and prune still work. If other programs take the rest, the node deletes its file `BALLAST`, of up to 64 MiB, to keep them working.
+A prune frees the records' copies in the Raft log too. Where old and new records share a block, it writes the new ones again, and each node frees the old copies
+before they take an eighth of its free room. On a nearly full disk, a prune waits up to a minute for any backup, export or report that is reading that node, and then says so.
