@@ -62,3 +62,29 @@ Simulated harvest, 3 pairs, went from 0.599 to 0.604 in `steady` and from 0.628 
 
 `ebb value` does not use this estimate. Its intervals must cover the truth 95 times in 100 whatever the hints say, so it has no prior, and takes its error from a jackknife over 64 random groups.
 That needs only sums, so a notice and its outcome never have to be joined.
+
+## Guards against outliers
+
+| Guard | Rule |
+|---|---|
+| A rare wild hint | It counts for at most four times the 99th percentile of its plan's, here and in prices. |
+| Wild hints or outcomes, for up to 16 s | They count for at most two widths beyond the usual range: the median extremes of the last nine windows, each at least 4 s and 100 nonzero numbers long. |
+| For longer | They become the usual range, and hide harm while they last. Once they have ended for five windows, that time's evidence is left out. A number over a million times the median, and over a million, never becomes usual. |
+| Rare outcomes that keep coming | They count in full from the third of a size, for as long as an arm has one in 2,000 outcomes or more, however few get the plan. They may move that arm's mean by up to ten widths. |
+
+With no hints the running estimate starts at zero, but allows for an effect as large as those measured for the same plan or segment. A new `version` starts afresh. It follows 5,120 combinations at once, more than can be in use together, and makes room by forgetting replaced versions first.
+With `zero`, the requests since the last outcome wait for the next, so the time between batches does not read as no effect.
+
+## Coverage of the intervals in 0.4
+
+A small arm usually lacks the rare large outcomes. So it is not taken to be quieter than the other, and its interval leaves room for more outcomes like the largest seen. Intervals therefore err on the wide side for skewed outcomes. In [the published table](../docs/value.md#ebb-value), 387 or 393 of the 400 trials of 1,500 requests gave an interval, where any did. So did all of the larger ones.
+
+Over 200 seeded runs with hot users, sampling and a fifth of the outcomes missing, the intervals covered the truth this often (`EBB_TEST_SWEEPS=1 go test -v -run Intervals ./internal/value/uplift`):
+
+| Truth | Missing is unknown | Missing is zero |
+|---|---|---|
+| Known uplift, 3 plans | 97.0% | 97.0% |
+| No uplift, 3 plans | 95.5% | 96.0% |
+| No uplift, sticky holdout | 98.0% | 97.5% |
+
+With refusals that depend on hint, size and load, the intervals covered no uplift in 96.2% of cases and known uplift in 98.0% (200 seeded runs of 2 plans, same command). The few requests that a second choice holds out count for the first plan too, weighted up to stand for all that were refused.

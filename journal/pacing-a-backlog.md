@@ -47,3 +47,9 @@ The same reader saw that a full outbox of the longest tokens is 9.7 MB, and a co
 Both fixes were wrong at first, and [the next check](independent-check.md) said so. The rest had been left to their 5 s timers, which could fail a call while the ledger was healthy.
 And an outage was measured first by the longest call, which misses callers that retry, and then from the last prompt answer, which counts idle time. That second try had also loosened its test.
 The test is back as it was. An outage is now a run of slow calls, each begun within 5 s of the last. A ledger that is slow every few seconds therefore counts as one long outage, and gets the faster pace.
+
+## The rates in 0.4
+
+Once the ledger has left `Record` unanswered for a second, in one call or over several tries, the SDK lets calls return in turns until it has caught up, so that a backlog does not crowd out baseline.
+Each second it releases 400, four times the client's usual number, or as many as wait, whichever is most, and that doubles every 30 s.
+To clear a backlog within 30 s it releases up to 5,000 a second for each core, which takes a tenth of the CPU. A call whose context ends first returns its answer at once.
