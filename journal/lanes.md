@@ -27,3 +27,12 @@ tries one non-blocking write, and only the remainder goes to a goroutine. Doing 
 ## Wrong guess
 
 We expected a gain of five times, from the earlier figures of 240 µs for gRPC. It is two. Most of what is left is the kernel's loopback path.
+
+## Lanternfeed's baseline on lanes
+
+| A baseline request's three calls with no burn, both ends on one core | CPU | Allocations |
+|---|---|---|
+| lanes | 141 µs | 92 |
+| grpc-go | 269 µs | 456 |
+
+`go test ./lanternfeed -run - -bench Request -cpu 1`, on a 32-core AMD EPYC VM, with version 0.1.

@@ -88,3 +88,7 @@ Go's trace showed reads and writes that cannot block taking 4 to 8 ms. A trace o
 
 A reviewer who had not written it found the rig as strict: no gate changed, and it probably helps the treated half more, but only by removing what no user has. Controls from before it must not be mixed with runs after it.
 Stalls over 10 ms remain: 19 to 25 half seconds in a treated `mass-reclaim`, against 2 or 3 in its control. Their cause was not found. A client's core is nearly half busy with extra work, a third of that in writes.
+
+## The stub model's timing
+
+`burn` leaves out every gap of over 5 µs on the monotonic clock. With `timed`, a call of 1.6 ms takes 1.75 ms on an idle host (`go test ./lanternfeed -run - -bench Hold`).
