@@ -36,8 +36,8 @@ type harm struct {
 	scope     *governor.Scope
 	tails     tails
 	steppedAt mono.Time
-	// The clients are asked for a predecessor's state until asksUntil. This one's was last encoded at savedAt.
-	asksUntil, savedAt mono.Time
+	// The clients are asked for a predecessor's state until asksUntil. This one's was last encoded at savedAt, and the last report came at heardAt.
+	asksUntil, savedAt, heardAt mono.Time
 	// terms were sent to every client at sentAt.
 	terms  *pb.CellTerms
 	sentAt mono.Time
@@ -65,6 +65,7 @@ func (c *Cell) hearBaselines(h *harm, r *pb.ClientReport) {
 		h.inbox, h.scope, h.tails, h.steppedAt = meter.NewMerger(0), governor.NewCell(harmLag), tails{}, c.now
 		h.asksUntil = c.now.Add(askFor)
 	}
+	h.heardAt = c.now
 	c.takeOver(h, r.Saved)
 	h.inbox.AddClient(r)
 	if h.tails.glance(c.now, r.Endpoints) {
@@ -89,9 +90,16 @@ func (c *Cell) govern(h *harm) {
 	for _, cut := range terms.Cuts {
 		cut.Cell, cut.Local = c.cfg.Name, true
 	}
-	terms.Saved, terms.WantsSaved = h.terms.GetSaved(), c.now < h.asksUntil
-	if !terms.WantsSaved && c.now.Sub(h.savedAt) >= repeatTerms {
+	if c.now.Sub(h.heardAt) >= awayAfter {
+		h.asksUntil = c.now.Add(askFor)
+	}
+	switch {
+	case c.now < h.asksUntil:
+		terms.WantsSaved = true
+	case c.now.Sub(h.savedAt) >= repeatTerms:
 		terms.Saved, h.savedAt = c.save(h, terms.Cutoffs), c.now
+	default:
+		terms.Saved = h.terms.GetSaved()
 	}
 	if isNews(terms, h.terms) || c.now.Sub(h.sentAt) >= repeatTerms {
 		c.announce(h, terms)

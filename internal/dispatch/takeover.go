@@ -10,8 +10,8 @@ import (
 
 // A dispatcher has no disk, so its clients keep what it has learned of their cell: baseline's usual levels, the cuts and the cutoffs.
 const (
-	// A new one asks them for that during its first askFor.
-	askFor = 3 * time.Second
+	// It asks them for that during its first askFor, and again after no report for awayAfter, since another may have served them meanwhile.
+	askFor, awayAfter = 3 * time.Second, 2 * time.Second
 	// Over maxSaved bytes, nothing is handed over, and the successor measures the cell afresh.
 	maxSaved = 16 << 10
 )

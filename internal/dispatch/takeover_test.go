@@ -30,3 +30,12 @@ func TestANewDispatcherTakesOverFromItsClientsAndStopsNoPlan(t *testing.T) {
 		}
 	}
 }
+
+func TestADispatcherWhoseClientsWereAwayAsksThemAgain(t *testing.T) {
+	r := newRig(t)
+	r.serve(8*time.Second, 40*ms, replica1, governor.Hosts{})
+	r.wait(3 * time.Second)
+	if terms := r.serve(time.Second, 40*ms, replica1, governor.Hosts{}); !terms.WantsSaved || len(terms.Saved) > 0 {
+		t.Errorf("the terms are %v", terms)
+	}
+}

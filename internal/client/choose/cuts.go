@@ -57,6 +57,8 @@ type cellView struct {
 	terms   *pb.CellTerms
 	cuts    cuts
 	expires mono.Time
+	// formerEnds is until when cuts may stand in for those of a dispatcher that has just taken over.
+	formerEnds mono.Time
 }
 
 // SetCell installs the terms of the client's dispatcher, if they are not nil. It may be called beside any other method.
@@ -64,9 +66,9 @@ func (c *Chooser) SetCell(now mono.Time, terms *pb.CellTerms) {
 	if terms == nil {
 		return
 	}
-	next := &cellView{terms, c.cellAt(now).cuts.renew(terms.Cuts), now.Add(CellTermsLast)}
-	if old := c.cell.Load(); old != nil && terms.WantsSaved && len(terms.Cuts) == 0 {
-		next.cuts = old.cuts // A dispatcher that has just taken over has yet to hear of them.
+	next := &cellView{terms, c.cellAt(now).cuts.renew(terms.Cuts), now.Add(CellTermsLast), now.Add(CellTermsLast)}
+	if old := c.cell.Load(); old != nil && terms.WantsSaved && len(terms.Cuts) == 0 && now < old.formerEnds {
+		next.cuts, next.formerEnds = old.cuts, old.formerEnds
 	}
 	c.cell.Store(next)
 }

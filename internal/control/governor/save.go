@@ -29,9 +29,10 @@ func (s *Scope) Save() *pb.SavedScope {
 }
 
 // Restore takes what a predecessor saved, which may be nil. A cell's has passed through a client, so it is checked.
+// Levels and cuts that the scope already has are kept.
 func (s *Scope) Restore(saved *pb.SavedScope) {
 	for _, u := range saved.GetSignals() {
-		if e := s.endpoint(u.Endpoint, false); e != nil && int(u.Kind) < len(e.signals) && amounts(u.Count, u.Variance, u.Seconds, math.Abs(u.Mean)) {
+		if e := s.endpoint(u.Endpoint, false); e != nil && int(u.Kind) < len(e.signals) && !e.signals[u.Kind].checked && amounts(u.Count, u.Variance, u.Seconds, math.Abs(u.Mean)) {
 			g := e.signals[u.Kind]
 			g.usual = sample{u.Count, 0, u.Count * u.Variance, u.Seconds}.withMean(u.Mean)
 			g.recent, g.watched, g.checked = g.usual, firstLook, true
@@ -40,6 +41,9 @@ func (s *Scope) Restore(saved *pb.SavedScope) {
 	for _, c := range saved.GetCuts() {
 		if e := s.endpoint(c.Endpoint, len(s.works) < maxWorks); e != nil && amounts(c.Limit, c.Whole, c.Harmful, c.RestS) {
 			w := s.work(e, c.Plan)
+			if w.state != free || w.probes > 0 {
+				continue
+			}
 			w.cause, w.evidence = e.signals[latency], c.Evidence
 			w.governor = governor{
 				state: resting, limit: c.Limit, whole: c.Whole, harmful: c.Harmful, strikes: int(c.Strikes), left: min(inSeconds(c.RestS), longestExcuse),
