@@ -36,8 +36,8 @@ type harm struct {
 	scope     *governor.Scope
 	tails     tails
 	steppedAt mono.Time
-	// The clients are asked for a predecessor's state until asksUntil. This one's was last encoded at savedAt, and the last report came at heardAt.
-	asksUntil, savedAt, heardAt mono.Time
+	// The clients are asked for a predecessor's state until asksUntil. The last report came at heardAt.
+	asksUntil, heardAt mono.Time
 	// terms were sent to every client at sentAt.
 	terms  *pb.CellTerms
 	sentAt mono.Time
@@ -93,15 +93,11 @@ func (c *Cell) govern(h *harm) {
 	if c.now.Sub(h.heardAt) >= awayAfter {
 		h.asksUntil = c.now.Add(askFor)
 	}
-	switch {
-	case c.now < h.asksUntil:
-		terms.WantsSaved = true
-	case c.now.Sub(h.savedAt) >= repeatTerms:
-		terms.Saved, h.savedAt = c.save(h, terms.Cutoffs), c.now
-	default:
-		terms.Saved = h.terms.GetSaved()
-	}
+	terms.WantsSaved = c.now < h.asksUntil
 	if isNews(terms, h.terms) || c.now.Sub(h.sentAt) >= repeatTerms {
+		if !terms.WantsSaved {
+			terms.Saved = c.save(h, terms.Cutoffs)
+		}
 		c.announce(h, terms)
 	}
 }

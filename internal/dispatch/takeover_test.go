@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/lanternfeed/ebb/internal/client/choose"
 	"github.com/lanternfeed/ebb/internal/control/governor"
 	"github.com/lanternfeed/ebb/internal/control/meter"
@@ -37,5 +39,20 @@ func TestADispatcherWhoseClientsWereAwayAsksThemAgain(t *testing.T) {
 	r.wait(3 * time.Second)
 	if terms := r.serve(time.Second, 40*ms, replica1, governor.Hosts{}); !terms.WantsSaved || len(terms.Saved) > 0 {
 		t.Errorf("the terms are %v", terms)
+	}
+}
+
+func TestTermsThatTellOfALastingCutAlsoSaveIt(t *testing.T) {
+	r := newRig(t)
+	r.serve(8*time.Second, 40*ms, reserved1, governor.Hosts{})
+	r.serve(4*time.Second, 40*ms, reserved1, governor.Hosts{Stolen: 0.3})
+	for _, g := range r.gates {
+		g.deaf = !g.Opportunistic
+	}
+	r.serve(20*time.Second, 40*ms, replica1, governor.Hosts{})
+	first := slices.IndexFunc(r.told, func(m *pb.ToClient) bool { return len(m.Terms.GetCuts()) > 0 && m.Terms.Cuts[0].State == "resting" })
+	var saved pb.SavedCell
+	if first < 0 || proto.Unmarshal(r.told[first].Terms.Saved, &saved) != nil || len(saved.Scope.GetCuts()) != 1 {
+		t.Errorf("message %d saved %v", first, &saved)
 	}
 }
