@@ -27,7 +27,8 @@ That alone also probed after every change of dispatcher. So clients now carry th
 | `controller-loss` | 0.574 | 0.543 | 0.583 |
 | `tight-cap` | 0.733 | 0.690 | 0.754 |
 
-At first a client dropped its cuts as soon as the new dispatcher spoke, a moment before that had heard of them. On real processes the plan then failed requests again at each takeover. The client now keeps them meanwhile.
+On real processes the plan at first still failed requests at each takeover. A client dropped its cuts as soon as the new dispatcher spoke, and a relay that had served the cell before never asked again.
+I mended both before a trace showed the main cause: state that was encoded between two announcements was never sent. Then the cut outlasted both relays' restarts in 4 runs of 4.
 
 On real processes, with the tester's mock, cells with a third and with a twentieth of the traffic were started under harm. Each was cut, and only that cell.
 

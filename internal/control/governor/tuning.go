@@ -120,7 +120,7 @@ const (
 	perLoadVariance, nearLoad = 0.1, 0.3
 	// At first latency may be anything, and a plan may well double it if every request has it.
 	baseVariance, perWorkVariance = 100, 0.5
-	// In a second, latency wanders by baseDrift times the queue, and a plan's effect by perWorkDrift of itself. So shown harm is tried again in two or three minutes.
+	// In a second, latency wanders by baseDrift times the queue, and a plan's effect by perWorkDrift of itself. So shown harm is tried again within a few minutes.
 	baseDrift, perWorkDrift = 0.004, 0.045
 	// Growth is measured from the share that a plan has had over usualDoseMemory.
 	usualDoseMemory = time.Minute
