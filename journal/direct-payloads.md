@@ -31,3 +31,8 @@ While every gate that it has tried has failed, a client withholds nothing.
 Front ends' CPU is the dearer, so the threshold is where time breaks even. Distance would raise it, since a grant adds half a round trip. No run had a real network.
 
 The simulator still sends every call through the relay.
+
+## A bug that a review found
+
+A call that was handed back was matched by its job's id, and ids begin again when a gate reconnects. A slow hand-back could so become another part's call, and its answer that part's. A reviewer, a model,
+showed it in the dispatcher's test rig. The hand-back now names its part and step.

@@ -43,8 +43,8 @@ func (r *route) walledOffLocked(now mono.Time) bool {
 }
 
 // deliverLocked sends a granted call to its gate, or through the dispatcher while there is no way there.
-func (r *route) deliverLocked(now mono.Time, a *attempt, part uint32, grant *pb.CallGrant) {
-	call := a.withheld[stepPlace{part, grant.Step}]
+func (r *route) deliverLocked(now mono.Time, a *attempt, grant *pb.CallGrant) {
+	call := a.withheld[stepPlace{grant.Part, grant.Step}]
 	s := r.shortcuts[grant.Gate]
 	if s == nil {
 		s = r.dialGateLocked(now, grant.Addr)
@@ -55,7 +55,7 @@ func (r *route) deliverLocked(now mono.Time, a *attempt, part uint32, grant *pb.
 		s.Link.(*line).out.Put(lanewire.ToGate, &pb.ToGate{Granted: &pb.CallGrant{Sealed: grant.Sealed, Seal: grant.Seal, Call: call}}, len(call))
 		return
 	}
-	back := &pb.FromClient{Id: a.place.ID, Relayed: &pb.CallGrant{Gate: grant.Gate, Job: grant.Job, Call: call}}
+	back := &pb.FromClient{Id: a.place.ID, Relayed: &pb.CallGrant{Part: grant.Part, Step: grant.Step, Gate: grant.Gate, Job: grant.Job, Call: call}}
 	a.place.Line.Link.(*line).out.Put(lanewire.FromClient, back, len(call))
 }
 

@@ -158,7 +158,7 @@ func (r *route) converse(ctx context.Context, l *place.Line, out *link.Queue) er
 				l.Link.(*line).grantsCalls = true
 			}
 			if a := r.attempts[m.Id]; a != nil && m.Grant != nil {
-				r.deliverLocked(now, a, m.Part, m.Grant)
+				r.deliverLocked(now, a, m.Grant)
 			} else if a != nil {
 				if a.trail.add(m, hosts); !a.hearLocked(now, m) {
 					judged = a

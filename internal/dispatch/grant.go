@@ -17,11 +17,11 @@ func (c *Cell) send(j *job, m *pb.Job) {
 		return
 	}
 	j.granted = m
-	grant := &pb.CallGrant{Step: uint32(len(p.replies)), Gate: h.ID, Job: j.id}
+	grant := &pb.CallGrant{Part: p.Number, Step: uint32(len(p.replies)), Gate: h.ID, Job: j.id}
 	if lanewire.LaneOf(h.grantKey) != 0 && lanewire.Seal(grant, h.grantKey, m) == nil {
 		grant.Addr = h.Addr
 	}
-	c.tell(p.order.client, &pb.ToClient{Id: p.order.id, Part: p.Number, Grant: grant})
+	c.tell(p.order.client, &pb.ToClient{Id: p.order.id, Grant: grant})
 }
 
 // relay sends a granted job itself, with the call that its client could not deliver.
@@ -30,7 +30,11 @@ func (c *Cell) relay(o *order, grant *pb.CallGrant) {
 	if h == nil {
 		return
 	}
-	i := slices.IndexFunc(h.jobs, func(j *job) bool { return j.id == grant.Job && j.part.order == o && j.granted != nil })
+	// A job's id alone would not do, since ids begin again with each connection to the gate.
+	i := slices.IndexFunc(h.jobs, func(j *job) bool {
+		p := j.part
+		return j.granted != nil && j.id == grant.Job && p.order == o && p.Number == grant.Part && len(p.replies) == int(grant.Step)
+	})
 	if i >= 0 && len(grant.Call) == int(h.jobs[i].part.step().Withheld) {
 		m := h.jobs[i].granted
 		h.jobs[i].granted, m.Call = nil, grant.Call

@@ -6,7 +6,7 @@ import (
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
-func TestAWithheldCallIsRelayedOnceAndOnlyForItsOwnOrder(t *testing.T) {
+func TestAWithheldCallIsRelayedOnceAndOnlyForItsOwnStep(t *testing.T) {
 	r := newRig(t)
 	r.send(1, r.order(on("store")), &pb.Part{Share: 1, Steps: []*pb.Step{{Withheld: 5}}})
 	r.send(2, r.order(on("model")), through(0))
@@ -19,6 +19,10 @@ func TestAWithheldCallIsRelayedOnceAndOnlyForItsOwnOrder(t *testing.T) {
 	}
 	handBack(2, "other")
 	handBack(1, "larger than was said")
+	for _, stale := range []*pb.CallGrant{{Part: 1}, {Step: 1}} { // as if granted on an earlier connection to the gate
+		stale.Gate, stale.Job, stale.Call = grant.Gate, grant.Job, []byte("stale")
+		r.FromClient(r.time, r.client, &pb.FromClient{Id: 1, Relayed: stale})
+	}
 	r.expectNoJobs(shardA)
 	handBack(1, "large")
 	handBack(1, "again")

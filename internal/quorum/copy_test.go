@@ -4,6 +4,8 @@ import (
 	"context"
 	"crypto/sha256"
 	"math/rand/v2"
+	"runtime/debug"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -58,7 +60,9 @@ func likeALedger(cfg *Config) {
 			o.TargetFileSizes[level] = 32 << 10
 		}
 		// Under the race detector, pebble checks every table of level 0 again after each flush.
-		o.L0CompactionFileThreshold = 20
+		if info, _ := debug.ReadBuildInfo(); slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+			o.L0CompactionFileThreshold = 20
+		}
 		o.Experimental.SpanPolicyFunc = func(start []byte) (pebble.SpanPolicy, []byte, error) {
 			return pebble.SpanPolicy{}, []byte{start[0] + 1}, nil
 		}
@@ -138,7 +142,7 @@ func TestACopyThatOutlastsTheLogFiveTimesEndsThroughAKillOfEachEnd(t *testing.T)
 	if repeated.Load() > size/20 {
 		t.Errorf("%d bytes were sent twice, of a database of %d", repeated.Load(), size)
 	}
-	// Writes during the copy add about 0.7 times the database. Starting over from the new leader would add about 1.
+	// Writes during the copy add about 0.8 times the database. Starting over from the new leader would add about 1.
 	if t.Logf("copied %.2f times the database", float64(copied.Load())/size); copied.Load() > 9*size/4 {
 		t.Errorf("%d bytes were copied for a database of %d", copied.Load(), size)
 	}

@@ -66,6 +66,7 @@ func mayBeLarge(field protoreflect.FieldDescriptor) bool {
 // marshalInPlace returns m's encoding in parts, of which the large ones are m's own memory.
 func marshalInPlace(m protoreflect.Message) (parts [][]byte, err error) {
 	rest := m.New()
+	rest.SetUnknown(m.GetUnknown())
 	parts = append(parts, nil) // for rest
 	for field, value := range m.Range {
 		values := []protoreflect.Value{value}

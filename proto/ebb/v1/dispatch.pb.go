@@ -282,7 +282,7 @@ type FromClient struct {
 	Reads []*StoreReads `protobuf:"bytes,9,rep,name=reads,proto3" json:"reads,omitempty"`
 	// The plan of an order that awaits has returned, or will never start. It draws and reads no more.
 	Returned bool `protobuf:"varint,10,opt,name=returned,proto3" json:"returned,omitempty"`
-	// A withheld call that the client cannot take to its gate. Only gate, job and call are set.
+	// A withheld call that the client cannot take to its gate. It needs no seal.
 	Relayed       *CallGrant `protobuf:"bytes,60,opt,name=relayed,proto3" json:"relayed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -994,7 +994,8 @@ func (x *Step) GetWithheld() uint32 {
 // CallGrant lets a client take one withheld call to one gate, once.
 type CallGrant struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A place in Part.steps.
+	// A Part.number, and a place in its steps.
+	Part uint32 `protobuf:"varint,8,opt,name=part,proto3" json:"part,omitempty"`
 	Step uint32 `protobuf:"varint,1,opt,name=step,proto3" json:"step,omitempty"`
 	Gate uint64 `protobuf:"fixed64,2,opt,name=gate,proto3" json:"gate,omitempty"`
 	Job  uint64 `protobuf:"varint,3,opt,name=job,proto3" json:"job,omitempty"`
@@ -1037,6 +1038,13 @@ func (x *CallGrant) ProtoReflect() protoreflect.Message {
 // Deprecated: Use CallGrant.ProtoReflect.Descriptor instead.
 func (*CallGrant) Descriptor() ([]byte, []int) {
 	return file_ebb_v1_dispatch_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *CallGrant) GetPart() uint32 {
+	if x != nil {
+		return x.Part
+	}
+	return 0
 }
 
 func (x *CallGrant) GetStep() uint32 {
@@ -1177,7 +1185,7 @@ type ToClient struct {
 	StartsPlans bool `protobuf:"varint,21,opt,name=starts_plans,json=startsPlans,proto3" json:"starts_plans,omitempty"`
 	// In the first frame only: calls may be withheld.
 	GrantsCalls bool `protobuf:"varint,60,opt,name=grants_calls,json=grantsCalls,proto3" json:"grants_calls,omitempty"`
-	// For a step of the part.
+	// For a withheld call of the order.
 	Grant *CallGrant `protobuf:"bytes,61,opt,name=grant,proto3" json:"grant,omitempty"`
 	// Replaces the last that the client was sent.
 	BatchCosts *BatchCosts `protobuf:"bytes,22,opt,name=batch_costs,json=batchCosts,proto3" json:"batch_costs,omitempty"`
@@ -2172,8 +2180,9 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04call\x18\x02 \x01(\fR\x04call\x12'\n" +
 	"\acarries\x18\x03 \x03(\v2\r.ebb.v1.CarryR\acarries\x12\x1a\n" +
-	"\bwithheld\x18\x04 \x01(\rR\bwithheld\"\x99\x01\n" +
+	"\bwithheld\x18\x04 \x01(\rR\bwithheld\"\xad\x01\n" +
 	"\tCallGrant\x12\x12\n" +
+	"\x04part\x18\b \x01(\rR\x04part\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\rR\x04step\x12\x12\n" +
 	"\x04gate\x18\x02 \x01(\x06R\x04gate\x12\x10\n" +
 	"\x03job\x18\x03 \x01(\x04R\x03job\x12\x12\n" +
