@@ -11,7 +11,7 @@ import (
 const MaxBody = 16 << 20
 
 // ErrBodyTooLarge is the error for a body over MaxBody.
-var ErrBodyTooLarge = errors.New("ebbhttp: the body is over the limit of 1 MiB")
+var ErrBodyTooLarge = errors.New("ebbhttp: the body is over the limit of 16 MiB")
 
 func packHeader(header http.Header) []*pb.TunnelHeader {
 	packed := make([]*pb.TunnelHeader, 0, len(header))

@@ -38,3 +38,8 @@ A call of 16 MB has a median of 50 ms against nginx's 43, since the relay sends 
 
 The test of four calls of 4 MB beside leases was first given one call of 16 MiB. Under the race detector on a machine with a load of 90, its leases then ran out once: the whole cluster is one process,
 and two thirds of its time was in the detector's handling of the large buffers. It has its old workload again, and 16 MiB has a test of its own that asserts nothing about leases.
+
+## Beside version 0.3
+
+A tester, a model, ran new relays with old gates and clients. An old gate ignores a job that a later one has overtaken, so a third of its large calls were late. Frames now pass each other only
+toward a peer that reads pieces, and a call that is handed back for an old gate gets a new id. An old client dropped its connection for replies of over 4 MiB, so each client now states its limit.

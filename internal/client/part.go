@@ -46,7 +46,7 @@ func (p *part) add(stageName string, call *pb.LaneCall, carries []*pb.Carry) err
 	}
 	p.steps = append(p.steps, &pb.Step{Stage: uint32(stage), Carries: carries, Call: encoded})
 	if p.size += len(encoded); p.size > lanewire.MaxEncoded {
-		return lanewire.TooLarge("ebb: the request to "+call.Method+" is", p.size)
+		return lanewire.TooLarge("ebb: the request to "+call.Method+" is", p.size, lanewire.MaxEncoded)
 	}
 	return nil
 }

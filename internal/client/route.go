@@ -187,7 +187,7 @@ func (r *route) Dial(l *place.Line, cell string) {
 	ctx, cancel := context.WithCancel(r.ctx)
 	out := link.NewQueue()
 	out.Topic = lanewire.Topic
-	out.Put(lanewire.DispatchHello, &pb.DispatchHello{Cluster: r.cluster, Cell: cell, Service: r.service}, 0)
+	out.Put(lanewire.DispatchHello, &pb.DispatchHello{Cluster: r.cluster, Cell: cell, MaxReplies: lanewire.MaxEncoded, Service: r.service}, 0)
 	out.OfferPieces()
 	l.Link = &line{out: out, cancel: cancel}
 	r.running.Go(func() {

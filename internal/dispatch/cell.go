@@ -83,7 +83,10 @@ type Cell struct {
 // Client is one client's connection.
 type Client struct {
 	// Link belongs to whoever carries out the Effects.
-	Link    any
+	Link any
+	// MaxReplies limits the bytes of one part's replies.
+	MaxReplies int
+
 	orders  map[uint64]*order
 	permits map[uint64]*permit
 	held    int
@@ -145,7 +148,7 @@ func (c *Cell) Renew(now, expires mono.Time) {
 // Join admits a client of the named service.
 func (c *Cell) Join(now mono.Time, link any, service string) *Client {
 	c.now = now
-	client := &Client{Link: link, harm: c.harmTo(service), orders: map[uint64]*order{}, permits: map[uint64]*permit{}}
+	client := &Client{Link: link, MaxReplies: maxJob, harm: c.harmTo(service), orders: map[uint64]*order{}, permits: map[uint64]*permit{}}
 	c.clients = append(c.clients, client)
 	c.tell(client, &pb.ToClient{StartsPlans: true, GrantsCalls: true, Zone: c.cfg.Zone, Terms: client.harm.terms, BatchCosts: c.batchCosts})
 	return client

@@ -36,8 +36,11 @@ func (c *Cell) relay(o *order, grant *pb.CallGrant) {
 		return j.granted != nil && j.id == grant.Job && p.order == o && p.Number == grant.Part && len(p.replies) == int(grant.Step)
 	})
 	if i >= 0 && len(grant.Call) == int(h.jobs[i].part.step().Withheld) {
-		m := h.jobs[i].granted
-		h.jobs[i].granted, m.Call = nil, grant.Call
+		j, m := h.jobs[i], h.jobs[i].granted
+		if j.granted, m.Call = nil, grant.Call; h.grantKey == nil { // A gate of 0.3 ignores a job that a later one has overtaken.
+			h.lastJob++
+			j.id, m.Id = h.lastJob, h.lastJob
+		}
 		c.fx.ToGate(h, &pb.ToGate{Job: m})
 	}
 }

@@ -24,10 +24,12 @@ func TestAWithheldCallIsRelayedOnceAndOnlyForItsOwnStep(t *testing.T) {
 		r.FromClient(r.time, r.client, &pb.FromClient{Id: 1, Relayed: stale})
 	}
 	r.expectNoJobs(shardA)
+	r.send(3, r.order(on("store")), through(0))
+	overtaker := r.report(answer("small"), shardA)
 	handBack(1, "large")
 	handBack(1, "again")
-	if job := r.report(answer("done"), shardA); string(job.Call) != "large" || len(r.about(1).Replies) != 1 {
-		t.Errorf("the gate got %q, and the client %v", job.Call, r.about(1))
+	if job := r.report(answer("done"), shardA); string(job.Call) != "large" || job.Id <= overtaker.Id || len(r.about(1).Replies) != 1 {
+		t.Errorf("after job %d the gate got %v, and the client %v", overtaker.Id, job, r.about(1))
 	}
 	r.expectNoJobs(shardA)
 }

@@ -104,8 +104,8 @@ func (c *Cell) stepDone(p *part, from *Host, m *pb.FromGate) {
 		c.answered(p)
 		c.keepVersions(p, from, m.Reply)
 	}
-	if size := lanewire.Size(p.replies) + len(m.Reply); size > maxJob {
-		c.failStep(p, lanewire.TooLarge("the answers are", size))
+	if size := lanewire.Size(p.replies) + len(m.Reply); size > o.client.MaxReplies {
+		c.failStep(p, lanewire.TooLarge("the answers are", size, o.client.MaxReplies))
 		return
 	}
 	p.replies, p.gates = append(p.replies, m.Reply), append(p.gates, from.ID)

@@ -36,7 +36,7 @@ func requestOf(step *pb.Step, replies [][]byte) (request, error) {
 	}
 	filled, err := proto.Marshal(call)
 	if len(filled) > maxJob {
-		return request{}, lanewire.TooLarge("the request is", len(filled))
+		return request{}, lanewire.TooLarge("the request is", len(filled), maxJob)
 	}
 	return request{call: filled}, err
 }

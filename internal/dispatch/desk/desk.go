@@ -3,6 +3,7 @@
 package desk
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -119,7 +120,10 @@ func (d *Desk) Serve(conn *link.Conn, hello *pb.DispatchHello) error {
 	out := link.NewSharedQueue(&d.toClients)
 	out.Topic = lanewire.Topic
 	var client *dispatch.Client
-	c.step(func(now mono.Time) { client = c.core.Join(now, out, hello.GetService()) })
+	c.step(func(now mono.Time) {
+		client = c.core.Join(now, out, hello.GetService())
+		client.MaxReplies = min(client.MaxReplies, cmp.Or(int(hello.GetMaxReplies()), lanewire.FormerMaxEncoded))
+	})
 	defer c.step(func(now mono.Time) { c.core.Leave(now, client) })
 	return link.Converse(d.ctx, conn, out, gather, lanewire.FromClient, func(m *pb.FromClient) error {
 		if m.Order != nil {

@@ -250,3 +250,13 @@ func TestReusedMemoryNeverMixesTwoOrders(t *testing.T) {
 	}
 	running.Wait()
 }
+
+func TestAClientThatStatesNoLimitGetsAnErrorForAnAnswerOver4MiB(t *testing.T) {
+	f := start(t, answering(gateID, func(*pb.Job) []byte { return make([]byte, 5<<20) }))
+	c := f.connect()
+	f.await("the gate", f.usable.Load)
+	_ = c.call(1, nil)
+	if m := f.receive(c, 1); len(m.Replies) != 1 || !bytes.Contains(m.Replies[0], []byte("the limit is")) {
+		t.Errorf("it got %d bytes of replies, and the verdict %v", lanewire.Size(m.Replies), m.Verdict)
+	}
+}

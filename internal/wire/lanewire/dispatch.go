@@ -22,6 +22,8 @@ const (
 const (
 	// MaxEncoded limits the encoded calls of one part, and its replies, each together. It leaves room for metadata beside MaxFrame of payload.
 	MaxEncoded = MaxFrame + 32<<10
+	// FormerMaxEncoded is that of version 0.3.
+	FormerMaxEncoded = 4<<20 + 32<<10
 	// MaxDispatchFrame leaves room for the rest of a frame.
 	MaxDispatchFrame = MaxEncoded + 64<<10
 	// LargeFrame is the size of payload over which smaller frames may overtake one.

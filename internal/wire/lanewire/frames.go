@@ -44,7 +44,7 @@ func SendReply(l *link.Conn, id uint64, reply *pb.LaneReply) {
 // EncodeReply is SendReply for an answer that goes through a dispatcher. It reports whether that is no error.
 func EncodeReply(reply *pb.LaneReply) (encoded []byte, ok bool) {
 	if size := proto.Size(reply); size > MaxEncoded {
-		reply = Failure(TooLarge("the answer is", size))
+		reply = Failure(TooLarge("the answer is", size, MaxEncoded))
 	}
 	encoded, err := proto.Marshal(reply)
 	if err != nil {
@@ -53,9 +53,9 @@ func EncodeReply(reply *pb.LaneReply) (encoded []byte, ok bool) {
 	return encoded, reply.Code == uint32(codes.OK)
 }
 
-// TooLarge is the error for something over MaxFrame. Its text begins with subject, such as "the answer is".
-func TooLarge(subject string, size int) error {
-	return status.Errorf(codes.ResourceExhausted, "%s %d bytes, and the limit is %d", subject, size, MaxFrame)
+// TooLarge is the error for something over its limit. Its text begins with subject, such as "the answer is".
+func TooLarge(subject string, size, limit int) error {
+	return status.Errorf(codes.ResourceExhausted, "%s %d bytes, and the limit is %d", subject, size, limit)
 }
 
 // Failure is the reply that carries an error. Its code is never OK, which would read as an empty answer.

@@ -118,3 +118,18 @@ func TestPiecesThatLieGetNoMemoryAndEndTheConnection(t *testing.T) {
 		}
 	}
 }
+
+func TestNothingOvertakesOnTheWayToAPeerThatHasNotOfferedToReadPieces(t *testing.T) {
+	near, far := sockets(t)
+	q := NewQueue()
+	q.Topic = func(m proto.Message) uint64 { return uint64(proto.Size(m)) }
+	q.Put(kindAnswer, &message{Value: make([]byte, 1<<20)}, 1<<20)
+	q.Put(kindEcho, &message{}, 0)
+	ctx, cancel := context.WithCancel(t.Context())
+	done := converse(ctx, near, q)
+	if kind, body, err := far.Receive(); kind != kindAnswer || len(body) < 1<<20 {
+		t.Errorf("the first frame is of kind %d, with %d bytes (%v)", kind, len(body), err)
+	}
+	cancel()
+	<-done
+}

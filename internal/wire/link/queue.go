@@ -29,7 +29,8 @@ const (
 // Queue sends frames, and never makes its caller wait for the peer or for a large frame to be
 // encoded. Any goroutine may use it. A frame that cannot be sent closes the Conn.
 type Queue struct {
-	// Topic, if set before the first Put, lets small frames and large ones of other topics pass each other. Nothing else changes the order.
+	// Topic, if set before the first Put, lets small frames and large ones of other topics pass each other, once
+	// the peer has offered to read pieces. Nothing else changes the order.
 	Topic func(proto.Message) uint64
 
 	wake   wait.Signal
@@ -100,7 +101,7 @@ func (q *Queue) placeLocked(f queued) (first bool) {
 
 // followsLocked reports whether f may not overtake one of some earlier frames.
 func (q *Queue) followsLocked(f queued, earlier []queued) bool {
-	return slices.ContainsFunc(earlier, func(e queued) bool { return q.Topic == nil || q.Topic(e.m) == q.Topic(f.m) })
+	return slices.ContainsFunc(earlier, func(e queued) bool { return q.Topic == nil || !q.accepted || q.Topic(e.m) == q.Topic(f.m) })
 }
 
 // OfferPieces tells the peer that it may send large frames in pieces. The end that dialed calls it, and Converse answers for the other.

@@ -203,7 +203,9 @@ type DispatchHello struct {
 	// The id of the cluster that gave the client its lease.
 	Cluster string `protobuf:"bytes,15,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	// As in PeerHello.
-	Service       string `protobuf:"bytes,40,opt,name=service,proto3" json:"service,omitempty"`
+	Service string `protobuf:"bytes,40,opt,name=service,proto3" json:"service,omitempty"`
+	// The most bytes of replies that the client takes for one part. Zero is 0.3's limit.
+	MaxReplies    uint32 `protobuf:"varint,60,opt,name=max_replies,json=maxReplies,proto3" json:"max_replies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -257,6 +259,13 @@ func (x *DispatchHello) GetService() string {
 		return x.Service
 	}
 	return ""
+}
+
+func (x *DispatchHello) GetMaxReplies() uint32 {
+	if x != nil {
+		return x.MaxReplies
+	}
+	return 0
 }
 
 // FromClient holds any of its fields. They apply in the order of their numbers.
@@ -2101,11 +2110,13 @@ var File_ebb_v1_dispatch_proto protoreflect.FileDescriptor
 
 const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\n" +
-	"\x15ebb/v1/dispatch.proto\x12\x06ebb.v1\x1a\x13ebb/v1/report.proto\x1a\x12ebb/v1/terms.proto\"W\n" +
+	"\x15ebb/v1/dispatch.proto\x12\x06ebb.v1\x1a\x13ebb/v1/report.proto\x1a\x12ebb/v1/terms.proto\"x\n" +
 	"\rDispatchHello\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x18\n" +
 	"\acluster\x18\x0f \x01(\tR\acluster\x12\x18\n" +
-	"\aservice\x18( \x01(\tR\aservice\"\x85\x03\n" +
+	"\aservice\x18( \x01(\tR\aservice\x12\x1f\n" +
+	"\vmax_replies\x18< \x01(\rR\n" +
+	"maxReplies\"\x85\x03\n" +
 	"\n" +
 	"FromClient\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12#\n" +
