@@ -83,8 +83,8 @@ func TestFailuresAndOversizedBodiesLeaveBaseline(t *testing.T) {
 	}{
 		"server error":       {http.StatusInternalServerError, "", "out of memory", "out of memory"},
 		"overloaded":         {http.StatusTooManyRequests, "", "", "429"},
-		"oversized request":  {http.StatusOK, tooBig, "", "1 MiB"},
-		"oversized response": {http.StatusOK, "", tooBig, "1 MiB"},
+		"oversized request":  {http.StatusOK, tooBig, "", "16 MiB"},
+		"oversized response": {http.StatusOK, "", tooBig, "16 MiB"},
 	} {
 		res, err := callAsPlan(t, func(w http.ResponseWriter, _ *http.Request) {
 			w.WriteHeader(c.status)
