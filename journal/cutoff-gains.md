@@ -38,3 +38,8 @@ Clients already report their baselines to the dispatcher, so that now watches th
 
 - Measuring a fall from each of the last four batches, squared, kept the cutoff short for 10 s after a real one.
 - The dispatcher sends each client about one message a second. On nearly full front ends that was itself harm, so a cell in which few requests attempt plans is not watched.
+
+## What it costs
+
+Clients' mistaken trims had also been a margin. One random schedule of 1,800 with the watch breaks for want of it: `ebb lab sim bench/scenarios/random-9700137.yaml --hosts 12 --pairs 1 --no-more-pairs`.
+A third of the clients die, so p99 falls, and the window also holds the second *before* that. No watch can act so early. That pair has 1.99% over the limit, against 1.50% without the watch, which is within chance. Six pairs hold either way.
