@@ -57,7 +57,7 @@ func newCensus(load *sched.Load, changed func()) *census {
 // begin counts a call that wants a core, and reports whether extra work may have to give way.
 func (c *census) begin(now mono.Time) (matters bool) {
 	if c.unsettled.Load() {
-		s := c.cores.Lock()
+		s := stripe.Lock(&c.cores)
 		defer s.Unlock()
 		k := &s.Value
 		if k.kept && now.Sub(k.ended) < rushGap {
@@ -75,7 +75,7 @@ func (c *census) end(now mono.Time, calls int64) (matters bool) {
 	if calls == 0 {
 		c.load.Partial()
 	}
-	s := c.cores.Lock()
+	s := stripe.Lock(&c.cores)
 	k := &s.Value
 	k.calls += calls
 	keep := !k.kept && k.rushes(now)
@@ -102,7 +102,7 @@ func (k *core) rushes(now mono.Time) bool {
 // settle makes the load exact, and reports whether extra work may now have more.
 func (c *census) settle() (matters bool) {
 	c.unsettled.Store(false) // First, so that a call kept from here on sets the timer again.
-	for k := range c.cores.All() {
+	for k := range stripe.All(&c.cores) {
 		matters = c.letGo(k) || matters
 	}
 	return matters
@@ -126,7 +126,7 @@ func (c *census) crowds(nth int) bool { return int64(nth) > c.room.Load() }
 
 // calls is how many whole calls have ended.
 func (c *census) calls() (n int64) {
-	for k := range c.cores.All() {
+	for k := range stripe.All(&c.cores) {
 		n += k.calls
 	}
 	return n

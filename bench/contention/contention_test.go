@@ -37,13 +37,13 @@ func BenchmarkNothingShared(b *testing.B) {
 type stripedCount struct{ stripe.Set[int] }
 
 func (c *stripedCount) add(n int) {
-	s := c.Lock()
+	s := stripe.Lock(&c.Set)
 	s.Value += n
 	s.Unlock()
 }
 
 func (c *stripedCount) sum() (n int) {
-	for v := range c.All() {
+	for v := range stripe.All(&c.Set) {
 		n += *v
 	}
 	return n

@@ -62,7 +62,7 @@ func (e *endings) of(plan string) *planEndings {
 
 func (t *tally) add(plan string, reason choose.Reason, held time.Duration) {
 	bucket, _ := slices.BinarySearch(HoldBounds[:], held)
-	s := t.stripes.Lock()
+	s := stripe.Lock(&t.stripes)
 	defer s.Unlock()
 	counts := s.Value.of(plan)
 	counts.byReason[reason]++
@@ -72,7 +72,7 @@ func (t *tally) add(plan string, reason choose.Reason, held time.Duration) {
 
 func (t *tally) read() (counts []Count, holds []Holds) {
 	var all endings
-	for s := range t.stripes.All() {
+	for s := range stripe.All(&t.stripes) {
 		for plan, part := range s.byPlan {
 			sum := all.of(plan)
 			for reason, n := range part.byReason {

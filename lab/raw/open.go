@@ -33,11 +33,11 @@ type Recording struct {
 func (r *Recording) Save(out string) error {
 	dir := Dir(out, r.Run.Pair, r.Run.Arm)
 	err := errors.Join(
-		Requests.Save(dir, r.Requests), Works.Save(dir, r.Works), Firings.Save(dir, r.Firings),
-		GateChanges.Save(dir, r.GateChanges), Records.Save(dir, r.Records), ReadBacks.Save(dir, r.ReadBacks),
-		Resources.Save(dir, r.Resources), NodeSamples.Save(dir, r.NodeSamples),
-		Traffics.Save(dir, r.Traffics), RoundTrips.Save(dir, r.RoundTrips), Helds.Save(dir, r.Helds),
-		Others.Save(dir, r.Others), Payloads.Save(dir, r.Payloads), Guards.Save(dir, r.Guards))
+		Save(Requests, dir, r.Requests), Save(Works, dir, r.Works), Save(Firings, dir, r.Firings),
+		Save(GateChanges, dir, r.GateChanges), Save(Records, dir, r.Records), Save(ReadBacks, dir, r.ReadBacks),
+		Save(Resources, dir, r.Resources), Save(NodeSamples, dir, r.NodeSamples),
+		Save(Traffics, dir, r.Traffics), Save(RoundTrips, dir, r.RoundTrips), Save(Helds, dir, r.Helds),
+		Save(Others, dir, r.Others), Save(Payloads, dir, r.Payloads), Save(Guards, dir, r.Guards))
 	if err != nil {
 		return err
 	}
@@ -106,10 +106,10 @@ func openRun(dirs []string) (merged *Recording, err error) {
 		}
 		if merged == nil {
 			merged = &Recording{
-				Run: run, Requests: Requests.Read(dirs...), Works: Works.Read(dirs...), Firings: Firings.Read(dirs...),
-				GateChanges: GateChanges.Read(dirs...), Records: Records.Read(dirs...), ReadBacks: ReadBacks.Read(dirs...),
-				Resources: Resources.Read(dirs...), NodeSamples: NodeSamples.Read(dirs...), Traffics: Traffics.Read(dirs...), RoundTrips: RoundTrips.Read(dirs...),
-				Helds: Helds.Read(dirs...), Others: Others.Read(dirs...), Payloads: Payloads.Read(dirs...), Guards: Guards.Read(dirs...),
+				Run: run, Requests: Read(Requests, dirs...), Works: Read(Works, dirs...), Firings: Read(Firings, dirs...),
+				GateChanges: Read(GateChanges, dirs...), Records: Read(Records, dirs...), ReadBacks: Read(ReadBacks, dirs...),
+				Resources: Read(Resources, dirs...), NodeSamples: Read(NodeSamples, dirs...), Traffics: Read(Traffics, dirs...), RoundTrips: Read(RoundTrips, dirs...),
+				Helds: Read(Helds, dirs...), Others: Read(Others, dirs...), Payloads: Read(Payloads, dirs...), Guards: Read(Guards, dirs...),
 			}
 		}
 		if !run.SameSetup(merged.Run) || run.Seed != merged.Run.Seed || machines[run.Machine] {

@@ -43,11 +43,11 @@ func TestPartsJoinIntoOrdinaryCSV(t *testing.T) {
 	}
 	rows[0].Status = "=cmd()\nsecond line"
 	for part := range slices.Chunk(rows, 7000) {
-		must(t, Requests.Save(dir, Slice(part)))
+		must(t, Save(Requests, dir, Slice(part)))
 	}
 	must(t, Seal(dir, Run{}))
 
-	got := collect(t, Requests.Read(dir))
+	got := collect(t, Read(Requests, dir))
 	slices.SortFunc(got, func(a, b Request) int { return int(a.ID) - int(b.ID) })
 	if rows[0].Status = "'=cmd() second line"; !slices.Equal(got, rows) {
 		t.Errorf("read back %d rows, starting %+v", len(got), got[0])
@@ -60,7 +60,7 @@ func TestPartsJoinIntoOrdinaryCSV(t *testing.T) {
 	if header := strings.Join(table[0], ","); len(table) != len(rows)+1 || !strings.HasPrefix(header, "id,client,user,segment,scheduled_us,latency_us,status,label,plan,true_value,digest") {
 		t.Errorf("%d lines under %s", len(table), header)
 	}
-	if err := Seal(dir, Run{}); err == nil || len(collect(t, Requests.Read(dir))) != len(rows) {
+	if err := Seal(dir, Run{}); err == nil || len(collect(t, Read(Requests, dir))) != len(rows) {
 		t.Errorf("sealing again must fail and lose nothing: %v", err)
 	}
 }
@@ -76,7 +76,7 @@ func gatesFile(t testing.TB, text []byte) (dir string) {
 }
 
 func TestReadingEditedFiles(t *testing.T) {
-	got := collect(t, GateChanges.Read(gatesFile(t, []byte("\ufeffat_us,note,usable,host,client\r\n5,x,True,2,1\r\n\r\n6,y,False,2,1"))))
+	got := collect(t, Read(GateChanges, gatesFile(t, []byte("\ufeffat_us,note,usable,host,client\r\n5,x,True,2,1\r\n\r\n6,y,False,2,1"))))
 	if !slices.Equal(got, []GateChange{{1, 2, true, 5 * time.Microsecond}, {1, 2, false, 6 * time.Microsecond}}) {
 		t.Errorf("%+v", got)
 	}
@@ -88,13 +88,13 @@ func TestReadingEditedFiles(t *testing.T) {
 		many + "1,2\n":                        "line 100002: wrong number of fields",
 		header + strings.Repeat("1", 300_000): "line 2 is longer",
 	} {
-		if err := GateChanges.Read(gatesFile(t, []byte(text))).Each(func(*GateChange) {}); err == nil || !strings.Contains(err.Error(), want) {
+		if err := Read(GateChanges, gatesFile(t, []byte(text))).Each(func(*GateChange) {}); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %s", err, want)
 		}
 	}
 	dir := gatesFile(t, []byte(many))
 	must(t, os.Truncate(filepath.Join(dir, "gates.csv.gz"), 1000))
-	if err := GateChanges.Read(dir).Each(func(*GateChange) {}); err == nil {
+	if err := Read(GateChanges, dir).Each(func(*GateChange) {}); err == nil {
 		t.Error("a cut-off file was read as whole")
 	}
 }
@@ -138,7 +138,7 @@ func FuzzRead(f *testing.F) {
 	f.Add([]byte("client,host,usable,at_us\n1,2,true,3\n\"4\",5,false,-6"))
 	f.Fuzz(func(t *testing.T, text []byte) {
 		rows := 0
-		_ = GateChanges.Read(gatesFile(t, text)).Each(func(*GateChange) { rows++ })
+		_ = Read(GateChanges, gatesFile(t, text)).Each(func(*GateChange) { rows++ })
 		if lines := bytes.Count(text, []byte{'\n'}); rows > lines {
 			t.Errorf("%d rows from %d lines", rows, lines)
 		}
@@ -146,7 +146,7 @@ func FuzzRead(f *testing.F) {
 }
 
 func BenchmarkWriteRequest(b *testing.B) {
-	w, err := Requests.Create(b.TempDir())
+	w, err := Create(Requests, b.TempDir())
 	must(b, err)
 	row := Request{Segment: "daily", Status: OK, Label: Baseline, Reason: "no_plan"}
 	for b.Loop() {

@@ -41,11 +41,11 @@ func Slice[T any](chunks ...[]T) Rows[T] {
 
 // Read gives the table's rows in the sealed folders of one run. Columns are
 // found by name, and unknown ones are skipped.
-func (t *Table[T]) Read(dirs ...string) Rows[T] {
+func Read[T any](t *Table[T], dirs ...string) Rows[T] {
 	return func(each func(*T)) error {
 		for _, dir := range dirs {
 			path := filepath.Join(dir, t.name+tableSuffix)
-			if err := t.readFile(path, each); err != nil {
+			if err := readFile(t, path, each); err != nil {
 				return fmt.Errorf("%s: %w", path, err)
 			}
 		}
@@ -63,7 +63,7 @@ type parsed[T any] struct {
 
 // readFile unzips on one goroutine, parses chunks on several, and delivers the
 // rows in order on the caller's.
-func (t *Table[T]) readFile(path string, each func(*T)) error {
+func readFile[T any](t *Table[T], path string, each func(*T)) error {
 	file, err := os.Open(path)
 	if t.optional && errors.Is(err, os.ErrNotExist) {
 		return nil
@@ -76,7 +76,7 @@ func (t *Table[T]) readFile(path string, each func(*T)) error {
 		return err
 	}
 	lines := bufio.NewReaderSize(zip, chunkBytes)
-	positions, width, err := t.readHeader(lines)
+	positions, width, err := readHeader(t, lines)
 	if err != nil {
 		return err
 	}
@@ -87,7 +87,7 @@ func (t *Table[T]) readFile(path string, each func(*T)) error {
 		readErr = cutChunks(lines, func(chunk []byte, line int) {
 			result := make(chan parsed[T], 1)
 			results <- result
-			go func() { result <- t.parseChunk(chunk, line, positions, width) }()
+			go func() { result <- parseChunk(t, chunk, line, positions, width) }()
 		})
 	}()
 	for result := range results {
@@ -104,7 +104,7 @@ func (t *Table[T]) readFile(path string, each func(*T)) error {
 	return readErr
 }
 
-func (t *Table[T]) readHeader(lines *bufio.Reader) (positions []int, width int, err error) {
+func readHeader[T any](t *Table[T], lines *bufio.Reader) (positions []int, width int, err error) {
 	line, err := lines.ReadSlice('\n')
 	if err != nil {
 		return nil, 0, fmt.Errorf("no header row: %w", err)
@@ -145,7 +145,7 @@ func cutChunks(lines *bufio.Reader, each func(chunk []byte, line int)) error {
 	}
 }
 
-func (t *Table[T]) parseChunk(chunk []byte, firstLine int, positions []int, width int) parsed[T] {
+func parseChunk[T any](t *Table[T], chunk []byte, firstLine int, positions []int, width int) parsed[T] {
 	reader := csv.NewReader(bytes.NewReader(chunk))
 	reader.ReuseRecord, reader.FieldsPerRecord = true, width
 	rows := make([]T, bytes.Count(chunk, []byte{'\n'})+1)

@@ -126,11 +126,12 @@ func Seal(dir string, run Run) error {
 	}
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for _, seal := range []func(string) error{
-		Requests.seal, Works.seal, Firings.seal, GateChanges.seal, Records.seal, ReadBacks.seal, Resources.seal, NodeSamples.seal,
-		Traffics.seal, RoundTrips.seal, Helds.seal, Others.seal, Payloads.seal, Guards.seal,
+	for _, table := range []layout{
+		layoutOf(Requests), layoutOf(Works), layoutOf(Firings), layoutOf(GateChanges), layoutOf(Records),
+		layoutOf(ReadBacks), layoutOf(Resources), layoutOf(NodeSamples), layoutOf(Traffics), layoutOf(RoundTrips),
+		layoutOf(Helds), layoutOf(Others), layoutOf(Payloads), layoutOf(Guards),
 	} {
-		group.Go(func() error { return seal(dir) })
+		group.Go(func() error { return table.seal(dir) })
 	}
 	if err := group.Wait(); err != nil {
 		return err

@@ -22,6 +22,7 @@ const (
 )
 
 // Table is one kind of row and its file, which is gzipped CSV with a header.
+// It has no methods, since Go would compile them again, for each kind of row, in every package that names a table.
 type Table[T any] struct {
 	name    string
 	columns []column[T]
@@ -45,7 +46,7 @@ type Writer[T any] struct {
 
 // Create starts a new part of the table in a run's folder. Any number of
 // processes and goroutines may each write their own; Seal joins them.
-func (t *Table[T]) Create(dir string) (*Writer[T], error) {
+func Create[T any](t *Table[T], dir string) (*Writer[T], error) {
 	file, err := createPart(dir, t.name+".*.part")
 	if err != nil {
 		return nil, err
@@ -97,16 +98,30 @@ func (w *Writer[T]) flushLocked() {
 func (w *Writer[T]) Close() error { return errors.Join(w.Flush(), w.file.Close()) }
 
 // Save writes rows as one part of the table.
-func (t *Table[T]) Save(dir string, rows Rows[T]) error {
-	w, err := t.Create(dir)
+func Save[T any](t *Table[T], dir string, rows Rows[T]) error {
+	w, err := Create(t, dir)
 	if err != nil {
 		return err
 	}
 	return errors.Join(rows.Each(w.Write), w.Close())
 }
 
+// layout is what sealing needs to know of a table.
+type layout struct {
+	name   string
+	header []string
+}
+
+func layoutOf[T any](t *Table[T]) layout {
+	header := make([]string, len(t.columns))
+	for i, c := range t.columns {
+		header[i] = c.name
+	}
+	return layout{t.name, header}
+}
+
 // seal joins the parts under a header. Gzip members join by concatenation.
-func (t *Table[T]) seal(dir string) error {
+func (t layout) seal(dir string) error {
 	parts, err := filesIn(dir, t.name+".", ".part")
 	if err != nil {
 		return err
@@ -115,13 +130,9 @@ func (t *Table[T]) seal(dir string) error {
 	if err != nil {
 		return err
 	}
-	names := make([]string, len(t.columns))
-	for i, c := range t.columns {
-		names[i] = c.name
-	}
 	buffered := bufio.NewWriter(file)
 	zip := gzip.NewWriter(buffered)
-	_, err = fmt.Fprintln(zip, strings.Join(names, ","))
+	_, err = fmt.Fprintln(zip, strings.Join(t.header, ","))
 	err = errors.Join(err, zip.Close(), buffered.Flush())
 	for _, part := range parts {
 		if err == nil {

@@ -47,7 +47,7 @@ func createTables(dir string) (*tables, error) {
 }
 
 func create[T any](t *tables, dir string, table *raw.Table[T], w **raw.Writer[T]) (err error) {
-	if *w, err = table.Create(dir); err == nil {
+	if *w, err = raw.Create(table, dir); err == nil {
 		t.closers = append(t.closers, (*w).Close)
 	}
 	return err

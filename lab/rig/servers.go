@@ -164,7 +164,7 @@ func (c *cluster) readNode(ctx context.Context, index int, s *seat) error {
 			return nil
 		})
 		if err == nil {
-			return raw.ReadBacks.Save(c.dir, raw.Slice(rows))
+			return raw.Save(raw.ReadBacks, c.dir, raw.Slice(rows))
 		}
 	}
 	c.Observer.step("%s could not be read back: %v", s.Name, err)

@@ -40,7 +40,7 @@ func (t *table[T]) open(file *raw.Table[T], dir string) {
 	t.writing, t.written = make(chan [][]T, 2), make(chan error, 1)
 	t.emptied = make(chan []T, 4*len(t.sources))
 	go func() {
-		err := file.Save(dir, func(each func(*T)) error {
+		err := raw.Save(file, dir, func(each func(*T)) error {
 			for chunks := range t.writing {
 				_ = raw.Slice(chunks...).Each(each) // Rows in memory cannot fail.
 				for _, chunk := range chunks {

@@ -18,6 +18,8 @@ const (
 // Set spreads a T over copies once callers are seen to collide on it. Until then
 // it is one copy, since a process may hold thousands of quiet sets. The zero value
 // is ready, and so must the zero T be.
+//
+// Lock, All and Drain are not methods, since Go would compile those again in every package that can reach a Set.
 type Set[T any] struct {
 	first Stripe[T]
 	more  atomic.Pointer[[]Stripe[T]]
@@ -38,7 +40,7 @@ var (
 )
 
 // Lock returns a stripe, which the caller must unlock.
-func (s *Set[T]) Lock() *Stripe[T] {
+func Lock[T any](s *Set[T]) *Stripe[T] {
 	if s.more.Load() == nil {
 		if s.first.TryLock() {
 			return &s.first
@@ -61,7 +63,7 @@ func (s *Set[T]) Lock() *Stripe[T] {
 }
 
 // All yields each copy, under its lock.
-func (s *Set[T]) All() iter.Seq[*T] {
+func All[T any](s *Set[T]) iter.Seq[*T] {
 	return func(yield func(*T) bool) {
 		for stripe := range s.stripes {
 			stripe.Lock()
@@ -75,7 +77,7 @@ func (s *Set[T]) All() iter.Seq[*T] {
 }
 
 // Drain empties each copy, and yields what it held, under no lock.
-func (s *Set[T]) Drain() iter.Seq[*T] {
+func Drain[T any](s *Set[T]) iter.Seq[*T] {
 	return func(yield func(*T) bool) {
 		for stripe := range s.stripes {
 			var held T

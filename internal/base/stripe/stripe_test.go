@@ -17,19 +17,19 @@ func TestEveryUpdateIsDrainedOnce(t *testing.T) {
 	for range callers {
 		running.Go(func() {
 			for range each {
-				s := set.Lock()
+				s := stripe.Lock(&set)
 				s.Value++
 				s.Unlock()
 			}
 		})
 	}
 	for range 100 {
-		for n := range set.Drain() {
+		for n := range stripe.Drain(&set) {
 			total += *n
 		}
 	}
 	running.Wait()
-	for n := range set.All() {
+	for n := range stripe.All(&set) {
 		total += *n
 	}
 	if total != callers*each {
@@ -40,17 +40,17 @@ func TestEveryUpdateIsDrainedOnce(t *testing.T) {
 func TestASetSpreadsOnlyOnceCallersCollide(t *testing.T) {
 	var set stripe.Set[int]
 	copies := func() (n int) {
-		for range set.All() {
+		for range stripe.All(&set) {
 			n++
 		}
 		return n
 	}
-	set.Lock().Unlock()
+	stripe.Lock(&set).Unlock()
 	if n := copies(); n != 1 {
 		t.Errorf("%d copies after one caller", n)
 	}
-	held := set.Lock()
-	set.Lock().Unlock() // It would hang if it waited for the first.
+	held := stripe.Lock(&set)
+	stripe.Lock(&set).Unlock() // It would hang if it waited for the first.
 	held.Unlock()
 	if copies() == 1 {
 		t.Error("one copy after a collision")

@@ -192,7 +192,7 @@ func TestABusyClientCountsItsSlowBaselinesToo(t *testing.T) {
 			d.BaselineTook(2 * d.SafeCutoff)
 		}
 	}
-	if tail := c.view.Load().tails.find("home"); tail.times.count == 0 || tail.trim != 0 {
+	if tail := find(&c.view.Load().tails.index, "home"); tail.times.count == 0 || tail.trim != 0 {
 		t.Errorf("2%% of baselines passed the cutoff, and it is trimmed by %v on %v requests", tail.trim, tail.times.count)
 	}
 }

@@ -125,21 +125,21 @@ func Compile(t *pb.Terms) *Compiled {
 	c.compileShards()
 	c.compileSharing()
 	for _, e := range t.Endpoints {
-		c.endpoints.add(e.Name, e)
+		insert(&c.endpoints, e.Name, e)
 	}
 	for _, f := range t.Features {
 		if m := feature.NewModel(f, t.Plans); m != nil {
-			c.models.add(f.Endpoint, m)
+			insert(&c.models, f.Endpoint, m)
 		}
 	}
 	for i, s := range t.Segments {
 		if len(s.Plans) < len(c.plans) {
 			s = &pb.SegmentTerms{Name: s.Name, Skip: 1}
 		}
-		c.segments.add(s.Name, &segment{s, i})
-		c.respelt[spelling.Key(s.Name)] = c.segments.find(s.Name)
+		insert(&c.segments, s.Name, &segment{s, i})
+		c.respelt[spelling.Key(s.Name)] = find(&c.segments, s.Name)
 	}
-	if c.others = c.segments.find(""); c.others == nil {
+	if c.others = find(&c.segments, ""); c.others == nil {
 		c.others = &segment{SegmentTerms: &pb.SegmentTerms{Skip: 1}}
 	}
 	return c
@@ -147,7 +147,7 @@ func Compile(t *pb.Terms) *Compiled {
 
 // segment returns the terms that a request of the named segment is decided by.
 func (c *Compiled) segment(name string) *segment {
-	if s := c.segments.find(name); s != nil {
+	if s := find(&c.segments, name); s != nil {
 		return s
 	}
 	return cmp.Or(c.respelt[spelling.Key(name)], c.others)

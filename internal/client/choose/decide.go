@@ -67,7 +67,7 @@ func (c *Chooser) decide(now mono.Time, in *Input, rnd uint64, first, d *Decisio
 	if v.expires.Sub(now) < staleLeft || now < v.staleUntil {
 		stale = staleTrim
 	}
-	tail, shardTrim := v.tails.find(in.Endpoint), r.price(in.Shard)
+	tail, shardTrim := find(&v.tails.index, in.Endpoint), r.price(in.Shard)
 	inCell := r.cell.cutoff(in.Endpoint)
 	d.watched = inCell.GetWatched()
 	trim := max(tail.shardTrim(shardTrim), tail.cut(stale, time.Duration(inCell.GetSafeCutoffUs())*time.Microsecond))

@@ -7,6 +7,6 @@ func (c *Compiled) Cutoffs(endpoint string) (cutoff, safe time.Duration) {
 	if c == nil {
 		return 0, 0
 	}
-	e := c.endpoints.find(endpoint)
+	e := find(&c.endpoints, endpoint)
 	return time.Duration(e.GetCutoffUs()) * time.Microsecond, time.Duration(e.GetSafeCutoffUs()) * time.Microsecond
 }

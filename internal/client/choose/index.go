@@ -4,6 +4,7 @@ package choose
 const scanned = 4
 
 // index finds entries by name. The zero value is empty.
+// It has no methods, since Go would compile them again in every package that imports this one.
 type index[T any] struct {
 	few  []indexed[T]
 	rest map[string]*T
@@ -14,10 +15,10 @@ type indexed[T any] struct {
 	value *T
 }
 
-// add keeps the first entry of each name.
-func (x *index[T]) add(name string, value *T) {
+// insert keeps the first entry of each name.
+func insert[T any](x *index[T], name string, value *T) {
 	switch {
-	case x.find(name) != nil:
+	case find(x, name) != nil:
 	case len(x.few) < scanned:
 		x.few = append(x.few, indexed[T]{name, value})
 	case x.rest == nil:
@@ -28,7 +29,7 @@ func (x *index[T]) add(name string, value *T) {
 }
 
 // find returns nil for a name that was not added.
-func (x *index[T]) find(name string) *T {
+func find[T any](x *index[T], name string) *T {
 	for _, e := range x.few {
 		if e.name == name {
 			return e.value

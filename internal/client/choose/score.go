@@ -121,9 +121,9 @@ func (c *Compiled) Weigh(in *Input, cohort uint16, rnd uint64, b *Bid) Reason {
 func (c *Compiled) weigh(in *Input, cohort uint16, trim float64, rnd uint64, b *Bid) Reason {
 	b.Plans, b.Size = 0, in.Units()
 	b.segment = c.segment(in.Segment)
-	b.Segment, b.endpoint = b.segment.index, c.endpoints.find(in.Endpoint)
+	b.Segment, b.endpoint = b.segment.index, find(&c.endpoints, in.Endpoint)
 	if b.model = nil; len(in.Described()) > 0 {
-		if b.model = c.models.find(in.Endpoint); b.model != nil {
+		if b.model = find(&c.models, in.Endpoint); b.model != nil {
 			b.features = b.model.Sort(in.Features)
 		}
 	}

@@ -38,14 +38,14 @@ func TestCompiledChargesDecideAsPricingEachRequestDoes(t *testing.T) {
 func TestAnIndexFindsEachOfManyNames(t *testing.T) {
 	var x index[int]
 	for i := range 3 * scanned {
-		x.add(fmt.Sprint(i), &i)
+		insert(&x, fmt.Sprint(i), &i)
 	}
 	for i := range 3 * scanned {
-		if got := x.find(fmt.Sprint(i)); got == nil || *got != i {
+		if got := find(&x, fmt.Sprint(i)); got == nil || *got != i {
 			t.Errorf("%d: got %v", i, got)
 		}
 	}
-	if x.find("other") != nil {
+	if find(&x, "other") != nil {
 		t.Error("found a name that was not added")
 	}
 }

@@ -180,7 +180,7 @@ func (t ownTails) renew(terms *Compiled) ownTails {
 		if next.histories[e.Name] == nil {
 			next.histories[e.Name] = &tailHistory{}
 		}
-		next.add(e.Name, next.histories[e.Name].renew(e))
+		insert(&next.index, e.Name, next.histories[e.Name].renew(e))
 	}
 	return next
 }

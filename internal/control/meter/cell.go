@@ -50,7 +50,7 @@ func (c *Client) countBaseline(t *clientTally, in *choose.Input, d *choose.Decis
 	if earned := c.cell.earned.Load(); earned < mostEarned && (d.Plan != nil || failed || slices.ContainsFunc(d.Cell.GetCuts(), isProbe)) {
 		c.cell.earned.Store(earned + 1)
 	}
-	s := c.cell.tallies.Lock()
+	s := stripe.Lock(&c.cell.tallies)
 	s.Value.requests++
 	inCell := entry(&s.Value.endpoints, in.Endpoint, MaxEndpoints)
 	inCell.count(d, ending, took, in.Units(), failed)
@@ -89,7 +89,7 @@ type cutTable struct {
 func (t *cutTable) merge(cuts []*pb.CutStatus) {
 	for _, c := range cuts {
 		if max(len(c.Cell), len(c.Endpoint), len(c.Plan), len(c.State)) <= MaxName && len(c.Evidence) <= maxEvidence && amount(c.NextTryS) == c.NextTryS {
-			*t.at([3]string{c.Cell, c.Endpoint, c.Plan}, maxCuts) = c
+			*findOrAdd(&t.table, [3]string{c.Cell, c.Endpoint, c.Plan}, maxCuts) = c
 		}
 	}
 }

@@ -38,7 +38,7 @@ func NewClient(seed uint64) *Client {
 // baseline's own completion, and addedWait from there to the reply. It keeps
 // nothing that in refers to.
 func (c *Client) Observe(in *choose.Input, d choose.Decision, baselineTook time.Duration, ending choose.Reason, addedWait time.Duration) {
-	s := c.tallies.Lock()
+	s := stripe.Lock(&c.tallies)
 	defer s.Unlock()
 	t := &s.Value
 	c.count(t, in, &d, ending)
@@ -50,10 +50,10 @@ func (c *Client) Observe(in *choose.Input, d choose.Decision, baselineTook time.
 		if d.Book != nil && ending == choose.Refused {
 			outcome = choose.Late // It was admitted, so there is no second choice: the value is lost.
 		}
-		t.attempts.at(attemptKey{d.Plan.Name, uint32(d.Class)}, maxEntries).count(outcome)
+		findOrAdd(&t.attempts, attemptKey{d.Plan.Name, uint32(d.Class)}, maxEntries).count(outcome)
 	}
 	if d.Passed != nil {
-		t.attempts.at(attemptKey{d.Passed.Name, uint32(d.PassedClass)}, maxEntries).count(choose.Refused)
+		findOrAdd(&t.attempts, attemptKey{d.Passed.Name, uint32(d.PassedClass)}, maxEntries).count(choose.Refused)
 	}
 	d.Ended(ending, addedWait)
 	if over, counted := d.BaselineTook(baselineTook); counted && in.Shard != "" {
@@ -69,7 +69,7 @@ func (c *Client) Observe(in *choose.Input, d choose.Decision, baselineTook time.
 
 // Failed counts a request whose baseline failed. It is demand all the same, and its plan may be the cause.
 func (c *Client) Failed(in *choose.Input, d choose.Decision, ending choose.Reason) {
-	s := c.tallies.Lock()
+	s := stripe.Lock(&c.tallies)
 	defer s.Unlock()
 	s.Value.failed++
 	c.countBaseline(&s.Value, in, &d, ending, 0, true)
@@ -80,9 +80,9 @@ func (c *Client) count(t *clientTally, in *choose.Input, d *choose.Decision, end
 	if t.requests++; t.requests == 1 {
 		t.offers.random = *rand.NewPCG(c.seed.Add(1), 0)
 	}
-	n := t.endings.find(endingKey{in.Segment, d.About, ending})
+	n := find(&t.endings, endingKey{in.Segment, d.About, ending})
 	if n == nil {
-		n = t.endings.at(endingKey{ownName(in.Segment), ownName(d.About), ending}, maxEndings)
+		n = findOrAdd(&t.endings, endingKey{ownName(in.Segment), ownName(d.About), ending}, maxEndings)
 	}
 	n.count++
 	n.size += in.Units()
@@ -101,7 +101,7 @@ func (c *Client) Drain(span time.Duration) *pb.ClientReport {
 
 func drain(tallies *stripe.Set[clientTally], span time.Duration) *pb.ClientReport {
 	var all *clientTally
-	for t := range tallies.Drain() {
+	for t := range stripe.Drain(tallies) {
 		if all == nil {
 			all = t
 		} else if t.requests > 0 || len(t.troubles.keys) > 0 {
@@ -116,10 +116,10 @@ func drain(tallies *stripe.Set[clientTally], span time.Duration) *pb.ClientRepor
 }
 
 func entry[V any](t *table[string, V], name string, limit int) *V {
-	if v := t.find(name); v != nil {
+	if v := find(t, name); v != nil {
 		return v
 	}
-	return t.at(ownName(name), limit)
+	return findOrAdd(t, ownName(name), limit)
 }
 
 // BadName stands in for a name that cannot be sent. Terms never list it.

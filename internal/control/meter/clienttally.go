@@ -79,14 +79,14 @@ func (t *clientTally) merge(r *pb.ClientReport) {
 	t.cuts.merge(r.Cuts)
 	for _, e := range r.Endings {
 		if e.Reason < uint32(choose.Reasons) && e.Count <= r.Requests && len(e.Segment) <= MaxName && len(e.Plan) <= MaxName {
-			into := t.endings.at(endingKey{e.Segment, e.Plan, choose.Reason(e.Reason)}, maxEndings)
+			into := findOrAdd(&t.endings, endingKey{e.Segment, e.Plan, choose.Reason(e.Reason)}, maxEndings)
 			into.count += e.Count
 			into.size += amount(e.Size)
 		}
 	}
 	for _, a := range r.Attempts {
 		if a.Class < choose.Classes && max(a.Finished, a.Late, a.Refused) <= r.Requests && len(a.Plan) <= MaxName {
-			into := t.attempts.at(attemptKey{a.Plan, a.Class}, maxEntries)
+			into := findOrAdd(&t.attempts, attemptKey{a.Plan, a.Class}, maxEntries)
 			into.finished += a.Finished
 			into.late += a.Late
 			into.refused += a.Refused
@@ -115,14 +115,14 @@ func (t *clientTally) merge(r *pb.ClientReport) {
 // makeRoomFor drops the endpoint with the fewest requests from a full table, if e has more.
 // So one client's stray names cannot crowd out another's real ones.
 func (t *clientTally) makeRoomFor(e *pb.EndpointReport) {
-	if len(t.endpoints.keys) < MaxEndpoints || t.endpoints.find(e.Name) != nil {
+	if len(t.endpoints.keys) < MaxEndpoints || find(&t.endpoints, e.Name) != nil {
 		return
 	}
 	var newcomer Sketch
 	newcomer.MergeProto(e.Baseline)
 	least := slices.MinFunc(t.endpoints.values, func(a, b *endpointTally) int { return cmp.Compare(a.baseline.Count(), b.baseline.Count()) })
 	if least.baseline.Count() < newcomer.Count() {
-		t.endpoints.remove(least)
+		remove(&t.endpoints, least)
 	}
 }
 

@@ -36,16 +36,16 @@ func (e *endpointTally) count(d *choose.Decision, ending choose.Reason, took tim
 	}
 	e.failed += failures
 	if d.Passed != nil { // Its code may have run until it was turned away.
-		e.plans.at(d.Passed.Name, choose.MaxPlans).attempt(ending == choose.Late && d.Plan == nil, failures)
+		findOrAdd(&e.plans, d.Passed.Name, choose.MaxPlans).attempt(ending == choose.Late && d.Plan == nil, failures)
 	}
 	switch {
 	case d.Plan != nil:
-		e.plans.at(d.Plan.Name, choose.MaxPlans).attempt(ending == choose.Late || ending == choose.Failed, failures)
+		findOrAdd(&e.plans, d.Plan.Name, choose.MaxPlans).attempt(ending == choose.Late || ending == choose.Failed, failures)
 	case d.Reason == choose.Holdout:
-		p := e.plans.at(d.About, choose.MaxPlans)
+		p := findOrAdd(&e.plans, d.About, choose.MaxPlans)
 		p.heldOut, p.heldOutFailed = p.heldOut+1, p.heldOutFailed+failures
 	case d.Reason == choose.Throttled:
-		e.plans.at(d.About, choose.MaxPlans).throttled++
+		findOrAdd(&e.plans, d.About, choose.MaxPlans).throttled++
 	}
 }
 

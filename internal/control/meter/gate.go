@@ -24,7 +24,7 @@ func NewGate() *Gate { return &Gate{} }
 
 // Baseline counts one baseline call. quiet says that the gate was doing no extra work on purpose.
 func (g *Gate) Baseline(took time.Duration, quiet bool) {
-	s := g.latency.Lock()
+	s := stripe.Lock(&g.latency)
 	if quiet {
 		s.Value.quiet.Add(took)
 	} else {
@@ -74,7 +74,7 @@ func (g *Gate) Drain(span, baselineBusy, usable time.Duration, cores int) *pb.Ga
 	g.health.fade(span)
 	g.mu.Unlock()
 
-	for l := range g.latency.Drain() {
+	for l := range stripe.Drain(&g.latency) {
 		t.quiet.Merge(&l.quiet)
 		t.active.Merge(&l.active)
 	}
@@ -103,7 +103,7 @@ type (
 )
 
 func (t *gateTally) addStage(plan, stage string, s stageTally) *stageTally {
-	into := t.stages.at([2]string{plan, stage}, maxOfAll)
+	into := findOrAdd(&t.stages, [2]string{plan, stage}, maxOfAll)
 	into.units += amount(s.units)
 	into.seconds += amount(s.seconds)
 	into.lost += amount(s.lost)
@@ -112,7 +112,7 @@ func (t *gateTally) addStage(plan, stage string, s stageTally) *stageTally {
 
 func (t *stageTally) addSize(class uint32, units, seconds float64) {
 	if class < choose.SizeClasses {
-		into := t.sizes.at(class, choose.SizeClasses)
+		into := findOrAdd(&t.sizes, class, choose.SizeClasses)
 		into.units += amount(units)
 		into.seconds += amount(seconds)
 	}

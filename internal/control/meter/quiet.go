@@ -26,13 +26,13 @@ func (s *Spans) MergeProto(r *pb.QuietReport) {
 
 func (t *quietTallies) add(s choose.QuietPeriod, took time.Duration) {
 	if s.StartMs != 0 {
-		t.at(s.StartMs, maxPeriods)[s.Span].Add(took)
+		findOrAdd(&t.table, s.StartMs, maxPeriods)[s.Span].Add(took)
 	}
 }
 
 func (t *quietTallies) merge(reports []*pb.QuietReport) {
 	for _, r := range reports {
-		t.at(r.StartMs, maxPeriods).MergeProto(r)
+		findOrAdd(&t.table, r.StartMs, maxPeriods).MergeProto(r)
 	}
 }
 

@@ -22,6 +22,8 @@ const (
 
 // table is a bounded map that keeps its order of insertion, so that equal
 // inputs give equal reports. The zero value is empty.
+//
+// It has no methods, since Go would compile them again, for each K and V, in every package that can reach a meter.
 type table[K comparable, V any] struct {
 	keys   []K
 	values []*V
@@ -30,7 +32,7 @@ type table[K comparable, V any] struct {
 
 const scanLimit = 8
 
-func (t *table[K, V]) find(key K) *V {
+func find[K comparable, V any](t *table[K, V], key K) *V {
 	if t.index != nil {
 		return t.index[key]
 	}
@@ -42,10 +44,10 @@ func (t *table[K, V]) find(key K) *V {
 	return nil
 }
 
-// at returns the value for key, adding it if need be. If the table is full it
+// findOrAdd returns the value for key, adding it if need be. If the table is full it
 // returns a value that is not kept.
-func (t *table[K, V]) at(key K, limit int) *V {
-	if v := t.find(key); v != nil {
+func findOrAdd[K comparable, V any](t *table[K, V], key K, limit int) *V {
+	if v := find(t, key); v != nil {
 		return v
 	}
 	v := new(V)
@@ -65,7 +67,7 @@ func (t *table[K, V]) at(key K, limit int) *V {
 }
 
 // remove drops the entry with a value that the table holds.
-func (t *table[K, V]) remove(v *V) {
+func remove[K comparable, V any](t *table[K, V], v *V) {
 	i := slices.Index(t.values, v)
 	delete(t.index, t.keys[i])
 	t.keys, t.values = slices.Delete(t.keys, i, i+1), slices.Delete(t.values, i, i+1)

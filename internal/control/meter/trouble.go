@@ -2,6 +2,7 @@ package meter
 
 import (
 	"github.com/lanternfeed/ebb/internal/base/failure"
+	"github.com/lanternfeed/ebb/internal/base/stripe"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -19,11 +20,11 @@ type troubleTally struct {
 
 // Trouble says why a request that Observe counts did not get its plan.
 func (c *Client) Trouble(plan string, cause failure.Cause, text string) {
-	s := c.tallies.Lock()
+	s := stripe.Lock(&c.tallies)
 	defer s.Unlock()
-	t := s.Value.troubles.at([2]string{plan, string(cause)}, maxEntries)
+	t := findOrAdd(&s.Value.troubles.table, [2]string{plan, string(cause)}, maxEntries)
 	t.count++
-	*t.texts.at(text, maxTexts)++
+	*findOrAdd(&t.texts, text, maxTexts)++
 }
 
 func (t *troubles) merge(list []*pb.Trouble) {
@@ -31,10 +32,10 @@ func (t *troubles) merge(list []*pb.Trouble) {
 		if from.Count > maxCount || len(from.Plan) > MaxName || len(from.Cause) > MaxName {
 			continue
 		}
-		into := t.at([2]string{from.Plan, from.Cause}, maxEntries)
+		into := findOrAdd(&t.table, [2]string{from.Plan, from.Cause}, maxEntries)
 		into.count += from.Count
 		for _, text := range from.Texts {
-			*into.texts.at(failure.Clip(text.Text), maxTexts) += min(text.Count, from.Count)
+			*findOrAdd(&into.texts, failure.Clip(text.Text), maxTexts) += min(text.Count, from.Count)
 		}
 	}
 }

@@ -48,7 +48,7 @@ func (t *zoneTally) merge(r *pb.ZoneReport, whole *pb.ClientReport) {
 	t.seconds, t.backlog, t.requests = t.seconds+seconds, t.backlog+min(amount(r.BacklogSeconds), seconds), t.requests+min(r.Requests, whole.Requests)
 	for _, c := range r.Cells {
 		if max(len(c.Cell), len(c.Endpoint)) <= MaxName {
-			*t.cells.at(cellKey{c.Cell, c.Endpoint}, MaxZoneEntries) += min(c.Requests, whole.Requests)
+			*findOrAdd(&t.cells, cellKey{c.Cell, c.Endpoint}, MaxZoneEntries) += min(c.Requests, whole.Requests)
 		}
 	}
 	for _, e := range r.Enhanced {
@@ -74,7 +74,7 @@ type useKey struct {
 // AddZoneUse says where some of a pool's use, which AddGate has counted, took place.
 func (m *Merger) AddZoneUse(pool string, u *pb.ZoneUse) {
 	if u.Use != nil {
-		entry(&m.pools, pool, maxOfAll).zones.at(useKey{u.Zone, u.Shard, u.GetBorrower(), u.Borrower != nil}, MaxZoneEntries).merge(u.Use)
+		findOrAdd(&entry(&m.pools, pool, maxOfAll).zones, useKey{u.Zone, u.Shard, u.GetBorrower(), u.Borrower != nil}, MaxZoneEntries).merge(u.Use)
 	}
 }
 

@@ -27,7 +27,7 @@ type assignments struct {
 
 func (a *assignments) add(tok string) (room bool) {
 	room = a.reserve()
-	s := a.stripes.Lock()
+	s := stripe.Lock(&a.stripes)
 	defer s.Unlock()
 	if room {
 		s.Value.tokens = append(s.Value.tokens, tok)
@@ -53,7 +53,7 @@ func (a *assignments) reserve() bool {
 
 // take removes the tokens, and returns them.
 func (a *assignments) take() (tokens []string) {
-	for s := range a.stripes.All() {
+	for s := range stripe.All(&a.stripes) {
 		tokens, s.tokens = append(tokens, s.tokens...), nil
 	}
 	a.held.Add(-int64(len(tokens)))
@@ -62,7 +62,7 @@ func (a *assignments) take() (tokens []string) {
 
 // dropped is how many tokens have found no room.
 func (a *assignments) dropped() (n uint64) {
-	for s := range a.stripes.All() {
+	for s := range stripe.All(&a.stripes) {
 		n += s.dropped
 	}
 	return n

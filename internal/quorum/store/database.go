@@ -50,7 +50,7 @@ var appliedKey = []byte("\x00applied")
 
 // database is one open pebble folder, which closes only when its users are done.
 type database struct {
-	*pebble.DB
+	DB    *pebble.DB // not embedded, or every importer would compile a wrapper for each of its methods
 	dir   string
 	guard *guard
 
@@ -79,7 +79,7 @@ func (c Config) openDatabase(dir string) (*database, error) {
 		return nil, fmt.Errorf("%s: %w", dir, d.guard.explain(blameFiles(err)))
 	}
 	if err := d.guard.err(); err != nil {
-		return nil, errors.Join(err, d.Close())
+		return nil, errors.Join(err, d.DB.Close())
 	}
 	d.closing, d.close = context.WithCancelCause(d.guard.failed)
 	return d, nil
@@ -130,12 +130,12 @@ func (d *database) shut() error {
 	d.close(ErrReplaced)
 	d.users.Lock()
 	defer d.users.Unlock()
-	return d.Close()
+	return d.DB.Close()
 }
 
 // flush returns once everything committed so far is durable.
 func (d *database) flush(ctx context.Context) error {
-	done, err := d.AsyncFlush()
+	done, err := d.DB.AsyncFlush()
 	if err != nil {
 		return err
 	}
@@ -150,7 +150,7 @@ func (d *database) flush(ctx context.Context) error {
 // applied returns the database's position in the log, which is zero if it is new.
 func (d *database) applied() (*pb.QuorumApplied, error) {
 	applied := new(pb.QuorumApplied)
-	value, closer, err := d.Get(appliedKey)
+	value, closer, err := d.DB.Get(appliedKey)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return applied, nil
 	} else if err != nil {

@@ -64,7 +64,7 @@ func (c Config) positionOf(dir string) (*pb.QuorumApplied, error) {
 		return nil, err
 	}
 	applied, err := db.applied()
-	return applied, errors.Join(err, db.Close())
+	return applied, errors.Join(err, db.DB.Close())
 }
 
 func (c Config) receiveFiles(dir string, cache Cache, next func() (*pb.QuorumChunk, error), arrived func(table, stamp string) error) error {

@@ -41,7 +41,7 @@ func (s *Store) Scan(ctx context.Context) error {
 
 // tables returns the paths of the tables that are in use.
 func (d *database) tables() (paths []string, err error) {
-	levels, err := d.SSTables()
+	levels, err := d.DB.SSTables()
 	for _, table := range slices.Concat(levels...) {
 		paths = append(paths, d.guard.PathJoin(d.dir, table.BackingSSTNum.String()+tableSuffix))
 	}

@@ -40,7 +40,7 @@ func (s *Store) ViewDamaged(ctx context.Context, read func(pebble.Reader) error)
 		if err != nil {
 			return err
 		}
-		return errors.Join(read(db.DB), db.Close())
+		return errors.Join(read(db.DB), db.DB.Close())
 	})
 }
 
@@ -54,7 +54,7 @@ func (s *Store) withCopy(ctx context.Context, use func(dir string) error) (err e
 		if err := db.flush(ctx); err != nil {
 			return err
 		}
-		return db.guard.explain(db.Checkpoint(dir))
+		return db.guard.explain(db.DB.Checkpoint(dir))
 	})
 	if err != nil {
 		return err

@@ -28,7 +28,7 @@ func (c Config) Splice(ctx context.Context, other, dir string) (err error) {
 		if sources[i], err = c.openDamaged(path); err != nil {
 			return err
 		}
-		defer sources[i].Close()
+		defer sources[i].DB.Close()
 	}
 	own, ownErr := sources[0].applied()
 	theirs, theirErr := sources[1].applied()
@@ -61,7 +61,7 @@ func OpenBeside(cfg Config, other string, shared func(key []byte) bool) (*Store,
 	if err != nil {
 		return nil, err
 	}
-	defer lender.Close()
+	defer lender.DB.Close()
 	load := cfg.Load
 	cfg.Load = func(db pebble.Reader) error { return load(borrower{db, lender.DB, shared}) }
 	return Open(cfg)
@@ -97,7 +97,7 @@ func (c Config) openDamaged(dir string) (*database, error) {
 
 // fill copies from one source until that fails, and then goes on from the other.
 func (d *database) fill(ctx context.Context, sources [2]*database) error {
-	batch := d.NewBatch()
+	batch := d.DB.NewBatch()
 	defer batch.Close()
 	save := func() error {
 		defer batch.Reset()
@@ -106,7 +106,7 @@ func (d *database) fill(ctx context.Context, sources [2]*database) error {
 	var next []byte
 	for turn := 0; ; turn++ {
 		from := bytes.Clone(next)
-		iter, err := sources[turn%2].NewIter(nil)
+		iter, err := sources[turn%2].DB.NewIter(nil)
 		if err != nil {
 			return err
 		}

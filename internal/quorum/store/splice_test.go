@@ -66,7 +66,7 @@ func TestASpliceIsExactOrFails(t *testing.T) {
 		spliced++
 		must(0, own.Replace("spliced"))
 		s, got := must(Open(own)), map[string]string{}
-		iter := must(s.live.Load().NewIter(&pebble.IterOptions{LowerBound: []byte("k")}))
+		iter := must(s.live.Load().DB.NewIter(&pebble.IterOptions{LowerBound: []byte("k")}))
 		for iter.First(); iter.Valid(); iter.Next() {
 			got[string(iter.Key())] = string(iter.Value())
 		}

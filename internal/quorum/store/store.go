@@ -133,7 +133,7 @@ func (s *Store) Apply(index uint64, write func(pebble.Reader, *pebble.Batch) (*p
 		return nil
 	}
 	db := s.live.Load()
-	batch := db.NewBatch()
+	batch := db.DB.NewBatch()
 	defer batch.Close()
 	applied, err := write(db.DB, batch)
 	if err != nil {
@@ -164,7 +164,7 @@ func (s *Store) View(ctx context.Context, read func(context.Context, pebble.Read
 	db := s.live.Load()
 	return db.use(ctx, func(ctx context.Context) error {
 		// This kind holds on to files. A plain one would have old values copied into new files, where they outlast it.
-		snapshot := db.NewEventuallyFileOnlySnapshot([]pebble.KeyRange{{Start: []byte{0}, End: []byte{0xff}}})
+		snapshot := db.DB.NewEventuallyFileOnlySnapshot([]pebble.KeyRange{{Start: []byte{0}, End: []byte{0xff}}})
 		defer snapshot.Close()
 		return read(ctx, snapshot)
 	})
@@ -173,7 +173,7 @@ func (s *Store) View(ctx context.Context, read func(context.Context, pebble.Read
 // Compact rewrites the keys from start to end, which frees what was deleted there.
 func (s *Store) Compact(ctx context.Context, start, end []byte) error {
 	db := s.live.Load()
-	return db.use(ctx, func(ctx context.Context) error { return db.Compact(ctx, start, end, false) })
+	return db.use(ctx, func(ctx context.Context) error { return db.DB.Compact(ctx, start, end, false) })
 }
 
 // Close ends all reads and closes the database without flushing it.

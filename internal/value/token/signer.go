@@ -84,7 +84,7 @@ func NewSigner(key []byte) *Signer {
 
 // lock returns scratch space, which the caller must unlock.
 func (s *Signer) lock() *stripe.Stripe[scratch] {
-	held := s.scratch.Lock()
+	held := stripe.Lock(&s.scratch)
 	if held.Value.mac == nil {
 		held.Value.mac, held.Value.mark = hmac.New(sha256.New, s.key), s.mark
 		held.Value.users = hmac.New(sha256.New, userKey(s.key))
