@@ -694,6 +694,13 @@ type GuardrailVerdict struct {
 	ToleratedLoss float64                `protobuf:"fixed64,5,opt,name=tolerated_loss,json=toleratedLoss,proto3" json:"tolerated_loss,omitempty"`
 	Broken        bool                   `protobuf:"varint,6,opt,name=broken,proto3" json:"broken,omitempty"`
 	Kept          bool                   `protobuf:"varint,7,opt,name=kept,proto3" json:"kept,omitempty"`
+	// It is broken, unless the plan turns out to change how many requests get the outcome.
+	Provisional bool `protobuf:"varint,8,opt,name=provisional,proto3" json:"provisional,omitempty"`
+	// The plan does change that, so only a verdict that missing outcomes could not alter is given.
+	Uneven bool `protobuf:"varint,9,opt,name=uneven,proto3" json:"uneven,omitempty"`
+	// The proof rests on the requests between these times, in seconds on the ledger's steady clock.
+	FromSeconds   float64 `protobuf:"fixed64,10,opt,name=from_seconds,json=fromSeconds,proto3" json:"from_seconds,omitempty"`
+	ToSeconds     float64 `protobuf:"fixed64,11,opt,name=to_seconds,json=toSeconds,proto3" json:"to_seconds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -775,6 +782,34 @@ func (x *GuardrailVerdict) GetKept() bool {
 		return x.Kept
 	}
 	return false
+}
+
+func (x *GuardrailVerdict) GetProvisional() bool {
+	if x != nil {
+		return x.Provisional
+	}
+	return false
+}
+
+func (x *GuardrailVerdict) GetUneven() bool {
+	if x != nil {
+		return x.Uneven
+	}
+	return false
+}
+
+func (x *GuardrailVerdict) GetFromSeconds() float64 {
+	if x != nil {
+		return x.FromSeconds
+	}
+	return 0
+}
+
+func (x *GuardrailVerdict) GetToSeconds() float64 {
+	if x != nil {
+		return x.ToSeconds
+	}
+	return 0
 }
 
 type Estimates struct {
@@ -2249,7 +2284,7 @@ const file_ebb_v1_ledger_proto_rawDesc = "" +
 	"\x0fmissing_is_zero\x18\x03 \x01(\bR\rmissingIsZero\x12&\n" +
 	"\x0flower_is_better\x18\x04 \x01(\bR\rlowerIsBetter\x12*\n" +
 	"\x0etolerated_loss\x18\x05 \x01(\x01H\x00R\rtoleratedLoss\x88\x01\x01B\x11\n" +
-	"\x0f_tolerated_loss\"\xc7\x01\n" +
+	"\x0f_tolerated_loss\"\xc3\x02\n" +
 	"\x10GuardrailVerdict\x12\x18\n" +
 	"\asegment\x18\x01 \x01(\tR\asegment\x12\x12\n" +
 	"\x04plan\x18\x02 \x01(\tR\x04plan\x12\x18\n" +
@@ -2257,7 +2292,13 @@ const file_ebb_v1_ledger_proto_rawDesc = "" +
 	"\aoutcome\x18\x04 \x01(\tR\aoutcome\x12%\n" +
 	"\x0etolerated_loss\x18\x05 \x01(\x01R\rtoleratedLoss\x12\x16\n" +
 	"\x06broken\x18\x06 \x01(\bR\x06broken\x12\x12\n" +
-	"\x04kept\x18\a \x01(\bR\x04kept\"\xf1\x01\n" +
+	"\x04kept\x18\a \x01(\bR\x04kept\x12 \n" +
+	"\vprovisional\x18\b \x01(\bR\vprovisional\x12\x16\n" +
+	"\x06uneven\x18\t \x01(\bR\x06uneven\x12!\n" +
+	"\ffrom_seconds\x18\n" +
+	" \x01(\x01R\vfromSeconds\x12\x1d\n" +
+	"\n" +
+	"to_seconds\x18\v \x01(\x01R\ttoSeconds\"\xf1\x01\n" +
 	"\tEstimates\x12.\n" +
 	"\testimates\x18\x01 \x03(\v2\x10.ebb.v1.EstimateR\testimates\x12#\n" +
 	"\rpruned_before\x18\x02 \x01(\x03R\fprunedBefore\x128\n" +

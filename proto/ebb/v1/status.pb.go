@@ -2469,10 +2469,13 @@ type SavedWithdrawal struct {
 	// Every estimate that showed the harm was suspect.
 	Provisional bool `protobuf:"varint,4,opt,name=provisional,proto3" json:"provisional,omitempty"`
 	// If the harm was to a guardrail: its outcome, and the loss that was then tolerated.
-	Guardrail     string  `protobuf:"bytes,10,opt,name=guardrail,proto3" json:"guardrail,omitempty"`
-	ToleratedLoss float64 `protobuf:"fixed64,11,opt,name=tolerated_loss,json=toleratedLoss,proto3" json:"tolerated_loss,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Guardrail     string             `protobuf:"bytes,10,opt,name=guardrail,proto3" json:"guardrail,omitempty"`
+	ToleratedLoss float64            `protobuf:"fixed64,11,opt,name=tolerated_loss,json=toleratedLoss,proto3" json:"tolerated_loss,omitempty"`
+	Guardrails    []*BrokenGuardrail `protobuf:"bytes,12,rep,name=guardrails,proto3" json:"guardrails,omitempty"`
+	// The outcome that ranks the plan gives no reason to withdraw it.
+	OnlyGuardrails bool `protobuf:"varint,13,opt,name=only_guardrails,json=onlyGuardrails,proto3" json:"only_guardrails,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SavedWithdrawal) Reset() {
@@ -2543,6 +2546,89 @@ func (x *SavedWithdrawal) GetGuardrail() string {
 func (x *SavedWithdrawal) GetToleratedLoss() float64 {
 	if x != nil {
 		return x.ToleratedLoss
+	}
+	return 0
+}
+
+func (x *SavedWithdrawal) GetGuardrails() []*BrokenGuardrail {
+	if x != nil {
+		return x.Guardrails
+	}
+	return nil
+}
+
+func (x *SavedWithdrawal) GetOnlyGuardrails() bool {
+	if x != nil {
+		return x.OnlyGuardrails
+	}
+	return false
+}
+
+// BrokenGuardrail keeps a plan withdrawn. Its fields are from the GuardrailVerdict that proved the loss.
+type BrokenGuardrail struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Outcome       string                 `protobuf:"bytes,1,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	ToleratedLoss float64                `protobuf:"fixed64,2,opt,name=tolerated_loss,json=toleratedLoss,proto3" json:"tolerated_loss,omitempty"`
+	Provisional   bool                   `protobuf:"varint,3,opt,name=provisional,proto3" json:"provisional,omitempty"`
+	ToSeconds     float64                `protobuf:"fixed64,4,opt,name=to_seconds,json=toSeconds,proto3" json:"to_seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BrokenGuardrail) Reset() {
+	*x = BrokenGuardrail{}
+	mi := &file_ebb_v1_status_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BrokenGuardrail) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BrokenGuardrail) ProtoMessage() {}
+
+func (x *BrokenGuardrail) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_status_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BrokenGuardrail.ProtoReflect.Descriptor instead.
+func (*BrokenGuardrail) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *BrokenGuardrail) GetOutcome() string {
+	if x != nil {
+		return x.Outcome
+	}
+	return ""
+}
+
+func (x *BrokenGuardrail) GetToleratedLoss() float64 {
+	if x != nil {
+		return x.ToleratedLoss
+	}
+	return 0
+}
+
+func (x *BrokenGuardrail) GetProvisional() bool {
+	if x != nil {
+		return x.Provisional
+	}
+	return false
+}
+
+func (x *BrokenGuardrail) GetToSeconds() float64 {
+	if x != nil {
+		return x.ToSeconds
 	}
 	return 0
 }
@@ -2781,7 +2867,7 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\x05bound\x18\x13 \x01(\x01R\x05boundB\x13\n" +
 	"\x11_enhanced_repliesB\x14\n" +
 	"\x12_harmless_attemptsB\x10\n" +
-	"\x0e_harmless_runsJ\x04\b\x12\x10\x13\"\xc0\x01\n" +
+	"\x0e_harmless_runsJ\x04\b\x12\x10\x13\"\xa2\x02\n" +
 	"\x0fSavedWithdrawal\x12\x18\n" +
 	"\asegment\x18\x01 \x01(\tR\asegment\x12\x12\n" +
 	"\x04plan\x18\x02 \x01(\tR\x04plan\x12\x18\n" +
@@ -2789,7 +2875,17 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\vprovisional\x18\x04 \x01(\bR\vprovisional\x12\x1c\n" +
 	"\tguardrail\x18\n" +
 	" \x01(\tR\tguardrail\x12%\n" +
-	"\x0etolerated_loss\x18\v \x01(\x01R\rtoleratedLoss*h\n" +
+	"\x0etolerated_loss\x18\v \x01(\x01R\rtoleratedLoss\x127\n" +
+	"\n" +
+	"guardrails\x18\f \x03(\v2\x17.ebb.v1.BrokenGuardrailR\n" +
+	"guardrails\x12'\n" +
+	"\x0fonly_guardrails\x18\r \x01(\bR\x0eonlyGuardrails\"\x93\x01\n" +
+	"\x0fBrokenGuardrail\x12\x18\n" +
+	"\aoutcome\x18\x01 \x01(\tR\aoutcome\x12%\n" +
+	"\x0etolerated_loss\x18\x02 \x01(\x01R\rtoleratedLoss\x12 \n" +
+	"\vprovisional\x18\x03 \x01(\bR\vprovisional\x12\x1d\n" +
+	"\n" +
+	"to_seconds\x18\x04 \x01(\x01R\ttoSeconds*h\n" +
 	"\bHarmTest\x12\x12\n" +
 	"\x0eHARM_TEST_NONE\x10\x00\x12\x13\n" +
 	"\x0fHARM_TEST_GATES\x10\x01\x12\x18\n" +
@@ -2809,7 +2905,7 @@ func file_ebb_v1_status_proto_rawDescGZIP() []byte {
 }
 
 var file_ebb_v1_status_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ebb_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_ebb_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_ebb_v1_status_proto_goTypes = []any{
 	(HarmTest)(0),           // 0: ebb.v1.HarmTest
 	(*PolicyStatus)(nil),    // 1: ebb.v1.PolicyStatus
@@ -2839,12 +2935,13 @@ var file_ebb_v1_status_proto_goTypes = []any{
 	(*SavedTail)(nil),       // 25: ebb.v1.SavedTail
 	(*SavedPlan)(nil),       // 26: ebb.v1.SavedPlan
 	(*SavedWithdrawal)(nil), // 27: ebb.v1.SavedWithdrawal
-	nil,                     // 28: ebb.v1.PolicyStatus.ReasonsEntry
-	(*CutStatus)(nil),       // 29: ebb.v1.CutStatus
-	(PlanMode)(0),           // 30: ebb.v1.PlanMode
-	(*ValueTerms)(nil),      // 31: ebb.v1.ValueTerms
-	(*Terms)(nil),           // 32: ebb.v1.Terms
-	(*CellCutoff)(nil),      // 33: ebb.v1.CellCutoff
+	(*BrokenGuardrail)(nil), // 28: ebb.v1.BrokenGuardrail
+	nil,                     // 29: ebb.v1.PolicyStatus.ReasonsEntry
+	(*CutStatus)(nil),       // 30: ebb.v1.CutStatus
+	(PlanMode)(0),           // 31: ebb.v1.PlanMode
+	(*ValueTerms)(nil),      // 32: ebb.v1.ValueTerms
+	(*Terms)(nil),           // 33: ebb.v1.Terms
+	(*CellCutoff)(nil),      // 34: ebb.v1.CellCutoff
 }
 var file_ebb_v1_status_proto_depIdxs = []int32{
 	2,  // 0: ebb.v1.PolicyStatus.endpoints:type_name -> ebb.v1.EndpointStatus
@@ -2853,20 +2950,20 @@ var file_ebb_v1_status_proto_depIdxs = []int32{
 	7,  // 3: ebb.v1.PolicyStatus.advice:type_name -> ebb.v1.Advice
 	5,  // 4: ebb.v1.PolicyStatus.caps:type_name -> ebb.v1.CapStatus
 	10, // 5: ebb.v1.PolicyStatus.plans:type_name -> ebb.v1.PlanStatus
-	28, // 6: ebb.v1.PolicyStatus.reasons:type_name -> ebb.v1.PolicyStatus.ReasonsEntry
-	29, // 7: ebb.v1.PolicyStatus.cuts:type_name -> ebb.v1.CutStatus
+	29, // 6: ebb.v1.PolicyStatus.reasons:type_name -> ebb.v1.PolicyStatus.ReasonsEntry
+	30, // 7: ebb.v1.PolicyStatus.cuts:type_name -> ebb.v1.CutStatus
 	4,  // 8: ebb.v1.PolicyStatus.stores:type_name -> ebb.v1.StoreStatus
 	8,  // 9: ebb.v1.Advice.curve:type_name -> ebb.v1.ValuePoint
 	7,  // 10: ebb.v1.AdviceList.advice:type_name -> ebb.v1.Advice
-	30, // 11: ebb.v1.PlanStatus.mode:type_name -> ebb.v1.PlanMode
+	31, // 11: ebb.v1.PlanStatus.mode:type_name -> ebb.v1.PlanMode
 	12, // 12: ebb.v1.PlanStatus.stages:type_name -> ebb.v1.StageStatus
 	13, // 13: ebb.v1.PlanStatus.segments:type_name -> ebb.v1.SegmentStatus
 	11, // 14: ebb.v1.PlanStatus.troubles:type_name -> ebb.v1.TroubleStatus
-	31, // 15: ebb.v1.SegmentStatus.value:type_name -> ebb.v1.ValueTerms
+	32, // 15: ebb.v1.SegmentStatus.value:type_name -> ebb.v1.ValueTerms
 	16, // 16: ebb.v1.Explanation.constraints:type_name -> ebb.v1.Constraint
 	15, // 17: ebb.v1.Explanation.zones:type_name -> ebb.v1.ZoneExplanation
 	16, // 18: ebb.v1.ZoneExplanation.constraint:type_name -> ebb.v1.Constraint
-	32, // 19: ebb.v1.PolicyState.terms:type_name -> ebb.v1.Terms
+	33, // 19: ebb.v1.PolicyState.terms:type_name -> ebb.v1.Terms
 	20, // 20: ebb.v1.PolicyState.pools:type_name -> ebb.v1.SavedPool
 	25, // 21: ebb.v1.PolicyState.tails:type_name -> ebb.v1.SavedTail
 	26, // 22: ebb.v1.PolicyState.plans:type_name -> ebb.v1.SavedPlan
@@ -2879,12 +2976,13 @@ var file_ebb_v1_status_proto_depIdxs = []int32{
 	23, // 29: ebb.v1.SavedScope.cuts:type_name -> ebb.v1.SavedCut
 	24, // 30: ebb.v1.SavedScope.signals:type_name -> ebb.v1.SavedSignal
 	21, // 31: ebb.v1.SavedCell.scope:type_name -> ebb.v1.SavedScope
-	33, // 32: ebb.v1.SavedCell.cutoffs:type_name -> ebb.v1.CellCutoff
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	34, // 32: ebb.v1.SavedCell.cutoffs:type_name -> ebb.v1.CellCutoff
+	28, // 33: ebb.v1.SavedWithdrawal.guardrails:type_name -> ebb.v1.BrokenGuardrail
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_status_proto_init() }
@@ -2901,7 +2999,7 @@ func file_ebb_v1_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ebb_v1_status_proto_rawDesc), len(file_ebb_v1_status_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
