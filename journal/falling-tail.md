@@ -110,3 +110,29 @@ a third of all replies sat at the cutoff when p99 fell under it. In one, stalled
 
 Harvest is from `ebb lab sim steady deep-rich --round-trip 2ms`, and moves by about 0.01 with the seed. The rule was chosen on these three schedules, and a client must still be late once to learn of it.
 The margin is too thin: with other changes of the same hour, seeds 930000 to 930999 gave 999 passes, and 930494 failed again. From 17 to 22 s, 1.70% of its baseline replies were over the limit, against 3.90% in its worst window before.
+
+## The rules in 0.4
+
+| Step | Rule | Why |
+|---|---|---|
+| Start from | The least p99 of the last 12 window lengths, and at most 95% of the present one | The least of many allows for chance and bursts, at any rate of traffic. |
+| Baseline gets slower | Add what the median has gained, once that has lasted about 5 s. As far as baseline's own load explains it, multiply by the median's rise to the power of 1.6 instead. | A fuller queue lengthens the tail most. Clients can see such a rise end within a few requests. A rise of the tail alone is followed only as old windows are forgotten. |
+| Baseline gets quicker | Multiply by the square of the fall that the last quarter second shows. A fall of 10% is pushed to clients at once. | The news is half a second old, and the fall may go on. |
+| Hosts are busy | Take off 1.5% x busy/(1 - busy), up to 25% | A fuller queue shrinks more when load falls, before anything shows. |
+| The endpoint is new | Count 60% at first, and all after four windows | Its first windows may all be slow ones. A new leader carries on from the last. |
+| Every baseline is slow | If 98% take over 0.4 of the cutoff, a reply waits no longer than the median one would | A delay that all requests share can vanish at once. This takes it off the very first reply. |
+| Timers | Take off 1 ms | They fire that late. |
+
+Each client shortens the cutoff further in nine cases, and [waits less on a silent dispatcher](../docs/dispatch.md#deadlines).
+
+| When | By |
+|---|---|
+| A baseline was as quick, for its `Size`, as only 3% of the client's recent ones were | A fifth, and by the cube of any further gain, up to 70%. That request's own hold is cut too. Each later baseline gives back a tenth. A lone one that is far quicker, as a cache hit is, cuts only its own hold. |
+| Its last few baselines were clearly under the median | More than they were under. This covers the time that the leader needs. |
+| Its lease has under 2.8 s left, so it has missed a renewal | A quarter, until 1.5 s after the next renewal |
+| Its latest plans held replies for over 0.3 of the cutoff, and were late all the same | A fifth after one, and up to two fifths, until a plan is served. When all plans are late, all replies sit at the cutoff, and a fall in p99 would find them there. |
+| Its own p99 for the endpoint is clearly under the cutoff, as when another client is slow | Steps, to under that p99. The other cases then count from there. A gap of two times shows after some tens of its requests, and a small one after hundreds. |
+| Its cell's p99 is under the fleet's, as in a calmer zone | To 0.9 of the cell's p99 over the last 10 s, which its dispatcher measures from 1,600 requests or more. The other cases then count from there. |
+| Its cell's latest baselines are clearly quicker for their `Size` than a few seconds ago | That fall, to the power of 1.5. The dispatcher looks every 25 ms in a cell of 200 requests/s or more, of which 15% attempt a plan, and tells its clients at once. They then need stronger evidence for the first two cases. |
+| The p99 of the request's shard is clearly under the cutoff | Steps, to under that p99. This takes some hundreds of the shard's requests to notice. Under 0.4 of the cutoff each client goes by its own baselines on such shards. Until it has 150 it gives them no extra work, unless its own p99 is as low. |
+| The request has a [deadline](../docs/sdk.md) | Enough for the reply to arrive |

@@ -89,3 +89,17 @@ One start with timed work on five cores of an overloaded machine had two probes,
 - A probe stops all of an endpoint's plans, also those that turn out to be harmless, and after a conviction they grow back one at a time.
 - A hot shard raises a cell's latency by about 20%, which takes two probes of 2 s to accept. `bottleneck-shift` harvests 0.40 in that spell, against 0.48 with 0.3's guards.
 - The leader and each cell budget their probes apart, so several kinds of trouble at once can cost more than 3%, most of all in a short run.
+
+## Further rules in 0.4
+
+| Trouble | Who sees it | Plans that are probed |
+|---|---|---|
+| An endpoint's baselines are slower, or more of them fail, in one cell | That cell's dispatcher, in about a second if the trouble is gross | That endpoint's, in that cell |
+| The same in over 60% of its traffic, or too thinly for any cell to see | The leader, 4 to 15 s later, once the cells have tried. It skips a slowdown that stayed while all cells probed at once. | That endpoint's, in every cell |
+| The same at an endpoint that has no plans, or whose plans were not the cause | Either | All in that scope. A slowdown must last 15 s, unless a plan has just grown or become late. |
+| A cell's reserved hosts lose 2% more of their CPU to hypervisors, or one is *squeezed*: baseline nearly fills it, and others take more than is left | That cell's dispatcher. [Each gate](../docs/gate.md#when-a-gate-holds-back) also protects its own host. | All in that cell |
+
+Failures get no second try if the plan had just grown, or if its own holdout fails clearly less often. Nor does a burst that has passed. A cut for stolen time leaves 15%, and is tried again every 15 s. While none of a cell's reserved hosts answers, a cut for their trouble stands, and a probe for it ends in a cut.
+After a probe that finds nothing, like trouble starts no other until that probe has cost only 1.5% of the time. A spell that is worse or longer is still probed. If a longer one goes in its probe and is back within 30 s, it is probed again at once. Trouble that stays is probed again after a minute, and then half as often each time.
+A new leader keeps the leader's cuts, and a new version of a plan is free of all cuts. When a cell moves to another relay, its clients bring its cuts and usual levels along. A new cell whose plans are already running stops them once, for about a second, to measure baseline without them.
+SDKs of version 0.3 obey only the leader, whose cuts then hold on all of a plan's endpoints. They do not say which endpoint failed, so the relay works that out from the requests that each client describes. If a client describes none, its failures are spread over its own endpoints.

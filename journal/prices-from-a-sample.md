@@ -60,3 +60,19 @@ which would otherwise hold capacity that it cannot use.
 
 A successor has no sample. Starting cold, attempts over its first 2 s were 0.30 of the level before, and it lost the budget raises of earlier ticks. Repeating the saved terms until it
 has heard enough gave 0.96. The sample itself is not saved, since it refills in that time.
+
+## Cost
+
+On a 32-core AMD EPYC VM, with three plans and three pools, before version 0.1:
+
+| What | One core calling | 32 cores calling, on each |
+|---|---|---|
+| Metering a request in the client | 51 to 52 ns | 280 to 460 ns |
+| Metering a baseline call in the gate | 19 ns | 36 to 147 ns |
+| One repricing in the leader, with 4 and 480 shards | 0.8 and 1.4 ms | |
+
+Ranges are over three runs. For 32 cores, the benchmark's ns/op is multiplied by 32. [Speed](../docs/speed.md#what-a-request-pays) has the cost of deciding.
+
+```
+go test ./internal/control/meter ./internal/control/policy -run '^$' -bench . -cpu 1,32
+```

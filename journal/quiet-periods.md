@@ -83,3 +83,15 @@ The model has no harm. About every 0.7, 1.3 or 2 s, a stall of 150 ms makes requ
 | **The mean, with the spread among those spans as the least variance** | 0 | 1 |
 
 Real harm is still cut within 40 s under those stalls (`TestStallsThatAreNotExtraWorksDoingBringNoCut`). Of the 15 simulated scenarios, only `moving-tail` moved by over 0.002: from 0.529 to 0.555 (`--pairs 4 --seed 300`).
+
+## The schedule in 0.4
+
+A quiet period lasts 200 ms, or four times p99 up to 2 s, and is timed by the lease's clock. The leader compares baseline's time at the clients, in its body and its tail, with four equally long spans just before and after.
+A machine that stalls by itself is as likely to do so in any of them, so that does not count as harm.
+
+| When | Quiet periods |
+|---|---|
+| A version of a plan first runs, or runs twice as often as it has been tested at, unless the safe start is watching that | A round of four, 0.8 s apart. Up to 16 while their mean points to harm. |
+| Extra work grows while baseline's median rises 10% | A round |
+| The median rises 10% by itself, or 100 s pass | One, within 0.4% of the time |
+| The findings point to harm, or a cut for it is in force | One round after another |

@@ -53,3 +53,13 @@ Coverage beside those stores fell from 0.27 to 0.23, and from 0.18 to 0.14. A ne
 - Busy starts break p99 for some seconds before the harm is shown. Those that still fail later mostly have a machine that is full without Ebb.
 - Probes judge as before. A queue near its limit wanders so much that it can seem to follow two probes, and so can a host that is only just squeezed. Either then cuts a harmless plan for a minute or more.
 - In `bench/scenarios/random-9400249.yaml` at 12 hosts, a hot shard times baseline out by itself, and the treated half has more timeouts: 1,528 against 1,408 in four pairs. Before these changes it had 1,406 against 1,397. The cause was not found.
+
+## The rules in 0.4
+
+Each version of a plan has an *allowance* of attempts a second. A toll on its price keeps it there, so the highest value goes first. New plans share 5% of their requests, or 100 a second, and gain 5% (or 50) each second.
+In a new cluster they get an eighth of that for the first 3 s, so that baseline is first measured without them.
+
+The leader fits each endpoint's latency to its load and to its plans' shares of the requests. While the endpoint is a few percent slower than it would be without the growth, that stops or turns back. On hosts that are over 60% busy such a hint is often chance, so it only slows to 30% of its pace.
+If the growth has clearly added over 5%, for more than 2 s, the endpoint's plans go back to what would add 1.5%. That is also a test: if the slowdown stays, they get everything back at once.
+Otherwise `ebb status` lists them as `limited`, and they try again when the evidence has faded, usually in one to three minutes. Only growth is given up this way. Work that has settled is cut only by probes.
+A plan that seldom runs grows slowly. An allowance outlasts outages, leaders and rollbacks. Under 200 requests/s nothing could show in time, so plans start at once.
