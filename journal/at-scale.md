@@ -283,3 +283,16 @@ No request failed in either run. With the replicas stopped, p99 was 1.03 times t
 With the ledger down, all 999,918 outcomes were acknowledged, none over 30 s after its return. p99 was 0.96 times the control's.
 While [the backlog](../docs/value.md#recording-outcomes) cleared, one window reached 1.12, with 1.4% of baseline replies over the limit. That is **inconclusive** on one pair.
 After an outage of one minute (`lab/soak/ledger-returns.yaml --pairs 2`, at cb248c1) the promise holds, with a worst window of 1.06.
+
+## Notes on the published runs
+
+None of the runs at 150 hosts has an interleaved companion. Tunnels that use the VMs' own cores joined the machines. In `synchronized-raise`, there were about four times as many slow requests as in the control, spread over all client VMs.
+
+With one host on each 2-core VM (`steady --split 1,1,20,5`, 2145e9a, three pairs), harvest was 0.588. Latency was inconclusive, and met [all four conditions](../docs/lab.md#on-a-noisy-machine) for being put down to the machine; the interleaved p99 ratio was 0.985.
+
+At full size, one relay used at most 0.7 cores and 104 MB, the three controllers 0.7 cores, and the three ledger nodes 5.7. With about 20 timed hosts on a VM, Ebb always cut extra work.
+
+The times to drop a replica compare the relay's clock with the host's, in `gates.csv.gz` and `events.csv.gz`. Clocks were set just before the run. Afterwards half were within 1.4 ms, and the worst was 8 ms out.
+
+In the simulator (`--hosts 3000 --round-trip 2ms --pairs 1`), that scenario keeps every promise, with a worst window of 1.012, and sheds in 59 ms.
+The simulator has only 7 relays at that size, so the scenario kills them all, and its last check and its harvest of 0.44 mean little.
