@@ -137,7 +137,7 @@ func describe(in *choose.Input, terms *pb.Terms, weight float64, rnd uint64) *pb
 	o := &pb.Offer{
 		Weight: float32(weight), Endpoint: ownName(in.Endpoint), Segment: ownName(in.Segment),
 		Size: float32(in.Units()), DeadlineUs: in.Deadline.Microseconds(), Cohort: uint32(in.Cohort(rnd)),
-		Features: feature.Offer(in.Described()),
+		Features: feature.Offer(in.Described()), Dithers: true,
 	}
 	for _, p := range terms.Plans {
 		if !in.Exclude && (in.Has == nil || in.Has(p.Name)) {

@@ -67,7 +67,7 @@ func (b *Brain) draft(now mono.Time) *pb.Terms {
 		}
 		seen := b.traffic.segments[spelling.Key(name)]
 		for _, p := range b.plans {
-			s.Plans = append(s.Plans, b.values.terms(keyFor(name, p.Name, p.Version), seen != nil && seen.hinted, seen.typicalHint(p.Name)))
+			s.Plans = append(s.Plans, b.values.terms(keyFor(name, p.Name, p.Version), seen != nil && seen.hinted, seen.dithersWidely(now), seen.typicalHint(p.Name)))
 		}
 		t.Segments = append(t.Segments, s)
 	}

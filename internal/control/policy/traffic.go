@@ -46,6 +46,14 @@ type segmentTraffic struct {
 	seen   mono.Time
 	hinted bool
 	hints  hintPool
+	// narrowUntil is a while after the last request from a client that cannot widen its dither.
+	narrowUntil mono.Time
+}
+
+// dithersWidely reports whether choices may be left more to chance. Prices then count on that, so a client that
+// ignored it would never pay them. s may be nil.
+func (s *segmentTraffic) dithersWidely(now mono.Time) bool {
+	return s == nil || !s.hinted && now >= s.narrowUntil
 }
 
 type shardTraffic struct {
@@ -116,7 +124,11 @@ func (t *traffic) addOffer(now mono.Time, o *pb.Offer) {
 	}
 	in.Features = feature.Offered(o.Features)
 	t.features.Survey(now, o.Endpoint, in.Features)
-	if s := t.segment(now, o.Segment); len(in.Hints) > 0 {
+	s := t.segment(now, o.Segment)
+	if !o.Dithers {
+		s.narrowUntil = now.Add(time.Minute)
+	}
+	if len(in.Hints) > 0 {
 		s.hinted = true
 		s.hints.learn(in.Hints)
 	}

@@ -174,3 +174,16 @@ func TestAnotherServicesRequestsDoNotLowerAPlansCeiling(t *testing.T) {
 	w.run(time.Second)
 	w.within("the ceiling", named(w.out.Terms.Segments, "rich").Plans[0].Ceiling, 1, 1)
 }
+
+func TestNoDitherIsWidenedWhileAClientWouldIgnoreIt(t *testing.T) {
+	t.Parallel()
+	w := withModels(t, twoModels)
+	for _, follows := range []bool{true, false} {
+		offer := &pb.Offer{Weight: 1, Size: 1, Endpoint: "home", Segment: "unhinted", Dithers: follows}
+		w.brain.Report(w.now, &pb.Report{Clients: &pb.ClientReport{Offers: []*pb.Offer{offer}}})
+		w.run(2 * time.Second)
+		if dither := named(w.out.Terms.Segments, "unhinted").Plans[0].Dither; dither > 0 != follows {
+			t.Errorf("the dither is %v, and every client follows it: %v", dither, follows)
+		}
+	}
+}

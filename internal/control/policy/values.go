@@ -102,7 +102,7 @@ func valueOf(e *pb.Estimate) (v value, ok bool) {
 }
 
 // terms returns a plan's worth in a segment. Explore and Ceiling are upper bounds, for the market to lower.
-func (v *values) terms(key valueKey, hinted bool, typicalHint float64) *pb.ValueTerms {
+func (v *values) terms(key valueKey, hinted, mayDither bool, typicalHint float64) *pb.ValueTerms {
 	worth, ok := v.adopted[key]
 	if !ok {
 		if worth = (value{slope: 0.5, peerSlope: 0.5, unhinted: priorUnhinted}); !hinted {
@@ -115,7 +115,7 @@ func (v *values) terms(key valueKey, hinted bool, typicalHint float64) *pb.Value
 		Holdout: holdoutSure + (holdoutUnsure-holdoutSure)*worth.doubt,
 		Explore: exploreSure + (exploreUnsure-exploreSure)*worth.doubt,
 	}
-	if !hinted {
+	if mayDither {
 		t.Dither = choose.DitherFor(worth.doubt)
 	}
 	if v.withdrawn[key] != nil {
