@@ -102,13 +102,15 @@ func warnings(s *pb.ClusterStatus) (notes []Note) {
 	return notes
 }
 
-// notableTrouble is the share of a plan's attempts, or of all requests, that earns a note. `ebb explain` shows rarer ones.
+// notableTrouble is the share of a plan's attempts, or of the requests that chose any plan, that earns a note. `ebb explain` shows rarer ones.
 const notableTrouble = 0.01
 
 // troubles names each plan's commonest failure, and why clients have no dispatcher.
 func troubles(p *pb.PolicyStatus) (notes []Note) {
 	var unsent pb.TroubleStatus
+	var attempted float64
 	for _, plan := range p.GetPlans() {
+		attempted += plan.GetAttempted()
 		var failing float64
 		var commonest *pb.TroubleStatus
 		for _, t := range plan.GetTroubles() {
@@ -123,7 +125,8 @@ func troubles(p *pb.PolicyStatus) (notes []Note) {
 				Printable(plan.GetName()), Percent(min(failing, 1)), commonest.GetText())})
 		}
 	}
-	if unsent.Share >= notableTrouble {
+	// A plan that cannot run hardly grows, so it may never reach a notable share of all requests.
+	if unsent.Share > notableTrouble*min(unsent.Share+attempted, 1) {
 		notes = append(notes, Note{Bad, fmt.Sprintf("%s of requests run no plan, because no dispatcher serves their client: %q.", Percent(min(unsent.Share, 1)), unsent.Text)})
 	}
 	return notes

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/lanternfeed/ebb/internal/base/failure"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -36,5 +37,14 @@ func TestOnlyTheBusiestShardsAreListed(t *testing.T) {
 	rows := resources(&pb.PolicyStatus{Resources: all}).Rows
 	if len(rows) != shardsShown+2 || rows[1][0] != "features/479" || rows[len(rows)-1][0] != "(472 less busy)" {
 		t.Errorf("rows = %q", rows)
+	}
+}
+
+func TestAMissingDispatcherIsNotedByItsShareOfThePlansChosen(t *testing.T) {
+	for attempted, want := range map[float64]int{0: 1, 0.2: 1, 0.9: 0} {
+		plan := &pb.PlanStatus{Attempted: attempted, Troubles: []*pb.TroubleStatus{{Cause: string(failure.NoDispatcher), Share: 0.007, Text: "a firewall"}}}
+		if notes := troubles(&pb.PolicyStatus{Plans: []*pb.PlanStatus{plan}}); len(notes) != want {
+			t.Errorf("with %v of requests attempted, the notes are %q", attempted, notes)
+		}
 	}
 }
