@@ -39,7 +39,7 @@ type commands struct {
 	Config   configCmd   `cmd:"" group:"On call" help:"Check, apply, show and roll back configuration, and list changes."`
 	Members  membersCmd  `cmd:"" group:"On call" help:"Show and change the nodes of the controller and the ledger."`
 
-	Demo demoCmd `cmd:"" group:"Try it" help:"Watch a whole cluster give its extra work back, in about a minute."`
+	Demo demoCmd `cmd:"" group:"Try it" help:"Watch a whole cluster give its extra work back, in about 90 seconds."`
 	Up   upCmd   `cmd:"" group:"Try it" help:"Start a whole cluster with Lanternfeed on it, and keep it up."`
 	Lab  labCmd  `cmd:"" group:"Try it" help:"Run scenarios, on real processes or simulated, and judge them."`
 

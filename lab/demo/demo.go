@@ -1,4 +1,4 @@
-// Package demo is a one-minute tour of Ebb on real processes: one short pair of
+// Package demo is a short tour of Ebb on real processes: one pair of
 // lab runs, sized to the machine, with the treated half shown live.
 package demo
 
