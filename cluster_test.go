@@ -12,6 +12,7 @@ import (
 
 	"github.com/lanternfeed/ebb"
 	"github.com/lanternfeed/ebb/gate"
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/client/script"
 	"github.com/lanternfeed/ebb/internal/ops/server"
 )
@@ -122,6 +123,7 @@ func (c *cluster) await(reason ebb.Reason) ebb.Result[string] {
 }
 
 func TestAClusterFromFirstLeaseToLast(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	c, replica := startCluster(t)
 

@@ -57,6 +57,7 @@ func ranAlone(t *testing.T) bool {
 }
 
 func TestALeaseThatEndsInMidRequestLeavesBaselineAlone(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	c, _ := startCluster(t)
 	eventually(t, "a plan was under way", func() bool {

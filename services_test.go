@@ -12,6 +12,7 @@ import (
 
 	"github.com/lanternfeed/ebb"
 	"github.com/lanternfeed/ebb/gate"
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/ops/admin"
 	"github.com/lanternfeed/ebb/internal/ops/server"
 	"github.com/lanternfeed/ebb/transport"
@@ -64,6 +65,7 @@ func awaitRise(t *testing.T, what string, n *atomic.Int64, by int64) {
 }
 
 func TestServicesShareAPoolAndOnePlanOrZoneStopsAlone(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	for _, scope := range []admin.Scope{{Plan: "PLAN-39"}, {Zone: "East"}} {
 		t.Run(fmt.Sprint(scope), func(t *testing.T) {

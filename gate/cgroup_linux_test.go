@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 
 	"github.com/lanternfeed/ebb/internal/base/owncpu"
@@ -130,6 +131,7 @@ func TestAGateThatWasGivenNoCPULeavesItToANeighborInAnotherCgroup(t *testing.T) 
 
 // Each session is a scheduling group of its own, as a pod is, and making one needs no root.
 func TestAGateThatWasGivenNoCPULeavesItToANeighborInAnotherSession(t *testing.T) {
+	slowtest.Sweep(t)
 	if os.Getenv(podVariable) != "" {
 		runPod(t)
 	}

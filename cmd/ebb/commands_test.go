@@ -14,6 +14,7 @@ import (
 	"github.com/lanternfeed/ebb"
 	"github.com/lanternfeed/ebb/ebbhttp"
 	"github.com/lanternfeed/ebb/gate"
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/transport"
 )
 
@@ -87,6 +88,7 @@ func TestTheUsualWaysToAskForHelpAndTheVersion(t *testing.T) {
 }
 
 func TestNamesInAnotherLetterCaseStillWork(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	config := strings.NewReplacer("pools: {model", "pools: {MODEL", "home", "Home", "better", "Better", "{rows: 1}", "{Rows: 1}").Replace(modelConfig)
 	pilot := startPilot(t, writeFile(t, "ebb.yaml", config), transport.Config{})

@@ -16,6 +16,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 	"github.com/lanternfeed/ebb/transport"
 )
@@ -37,6 +38,7 @@ func buildExample(t *testing.T) string {
 }
 
 func TestExampleFailsNoRequestWhenItsModelServersDie(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	python := needProgram(t, "python3")
 	var plain transport.Config

@@ -21,6 +21,7 @@ import (
 
 	"github.com/lanternfeed/ebb"
 	"github.com/lanternfeed/ebb/ebbprom"
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/ops/trialca/catest"
 	"github.com/lanternfeed/ebb/transport"
 )
@@ -33,6 +34,7 @@ const (
 )
 
 func TestAlertRules(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	p := spawn(t, []string{"GOGC=800"}, needProgram(t, "promtool"), "test", "rules", strings.TrimSuffix(alertsFile, ".yaml")+"_test.yaml")
 	<-p.ended // It only computes, which on a busy machine outlasts patience.

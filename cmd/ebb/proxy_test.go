@@ -21,12 +21,14 @@ import (
 
 	"github.com/lanternfeed/ebb"
 	"github.com/lanternfeed/ebb/ebbhttp"
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/ops/trialca/catest"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 	"github.com/lanternfeed/ebb/transport"
 )
 
 func TestProxyHoldsSlotsUntilTheBackendAnswers(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	var (
 		extra, warmups atomic.Int64
@@ -102,6 +104,7 @@ func TestAStopHoldsBackAProxysWarmUp(t *testing.T) {
 }
 
 func TestAStopWaitsForAProxysWarmUpCall(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	begun, begin := context.WithCancel(t.Context())
 	defer begin()

@@ -99,6 +99,7 @@ func TestStopHoldsThroughFailoverConfigurationAndRestart(t *testing.T) {
 }
 
 func TestStopIsNotConfirmedWhileAHandlerRuns(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	pilot := startPilot(t, writeFile(t, "ebb.yaml", modelConfig), transport.Config{})
 	var entered atomic.Int64

@@ -17,6 +17,7 @@ import (
 	"github.com/lanternfeed/ebb"
 	"github.com/lanternfeed/ebb/ebbhttp"
 	"github.com/lanternfeed/ebb/gate"
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/client/script"
 	"github.com/lanternfeed/ebb/internal/ops/admin"
 	"github.com/lanternfeed/ebb/internal/wire/lanewire"
@@ -46,6 +47,7 @@ func awaitCause(t *testing.T, server, kind, words string) {
 }
 
 func TestAModelThatAnswers404ReadsAsThat(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	var mended atomic.Bool
 	backend := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

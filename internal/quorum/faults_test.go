@@ -16,6 +16,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 )
 
 var (
@@ -130,6 +132,7 @@ func TestLeaderWithAStalledDiskHandsOver(t *testing.T) {
 }
 
 func TestSyncsLongerThanTheElectionTimeout(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	c := startCluster(t, 3)
 	for _, h := range c.hosts {
@@ -328,6 +331,7 @@ func (c *stallingConn) Read(p []byte) (int, error) {
 }
 
 func TestASlowSnapshotHoldsUpNoProbeAndDoesNotStartOver(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	var target atomic.Pointer[string]
 	var turn, slow atomic.Bool

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/wire/identity"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -89,6 +90,7 @@ func TestAFolderOfAnotherNameOrSizeIsRefused(t *testing.T) {
 }
 
 func TestASingleNodeAtAMembersAddressAndTheGroupIgnoreEachOther(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	c := startCluster(t, 3)
 	id, first := c.id(), c.hosts[0]
@@ -188,6 +190,7 @@ func TestAMajorityThatWasOnlyCutOffGivesWayToARebuild(t *testing.T) {
 }
 
 func TestARebuildOutranksOverridesThatItsNodeNeverHeardOf(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	givesWayToARebuild(t, 2)
 }
@@ -328,6 +331,7 @@ func (m *mixUps) strike() {
 }
 
 func TestRandomFaultsWithStrangersCopiedFoldersAndStaleFlags(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*strangerSeeds; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {

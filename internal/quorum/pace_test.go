@@ -4,6 +4,8 @@ import (
 	"net"
 	"testing"
 	"time"
+
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 )
 
 // lateConn delays what it sends, as a starved process does.
@@ -18,6 +20,7 @@ func (c lateConn) Write(p []byte) (int, error) {
 }
 
 func TestRoundTripsLongerThanTheElectionTimeout(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	c := startCluster(t, 3, func(cfg *Config) {
 		cfg.tick = time.Millisecond / 2

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/quorum/raftlog"
 	"github.com/lanternfeed/ebb/internal/quorum/store"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -54,6 +55,7 @@ func stoppedWithTable(t *testing.T, log *lines) (c *cluster, h *host, table stri
 }
 
 func TestDamageIsMendedThoughNothingReadsIt(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	tests := map[string]func(*testing.T){}
 	for name, spoil := range map[string]func(h *host, table string){

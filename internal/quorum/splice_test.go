@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 )
 
 // lastTwoCopies returns a stopped group whose third disk is empty, and whose others each have a bit flipped in one table, at these offsets.
@@ -54,6 +56,7 @@ func TestTwoDamagedDatabasesMendEachOther(t *testing.T) {
 }
 
 func TestDatabasesThatAreDamagedInTheSamePlaceMakeNoSoundOne(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	var log lines
 	c := lastTwoCopies(t, &log, 13<<10, 13<<10)
@@ -76,6 +79,7 @@ func (l *thoroughList) Load(db pebble.Reader) error {
 }
 
 func TestDatabasesThatDoNotLoadMendEachOther(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	c := lastTwoCopies(t, new(lines), 4<<10, 22<<10)
 	c.adjust = func(cfg *Config) { cfg.StateMachine, cfg.tick = new(thoroughList), time.Millisecond }
@@ -104,6 +108,7 @@ func twoCopiesApart(t *testing.T, log *lines) *cluster {
 }
 
 func TestADatabaseThatDoesNotLoadIsBroughtToAnothersPosition(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	c := twoCopiesApart(t, new(lines))
 	c.adjust = func(cfg *Config) {

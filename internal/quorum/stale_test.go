@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 )
 
 // stopC stops C, lets A and B acknowledge 100 writes, kills both, and starts C
@@ -100,6 +102,7 @@ func TestRolledBackFollowerRejoinsUnderANewID(t *testing.T) {
 }
 
 func TestEveryDiskIsReplacedInTurnUnderLoad(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	c := startCluster(t, 3, smallLog)
 	stop := c.load()

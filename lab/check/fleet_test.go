@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/lab/raw"
 	"github.com/lanternfeed/ebb/lab/report"
 	"github.com/lanternfeed/ebb/lab/scenario"
@@ -103,6 +104,7 @@ func TestThinWindowsAreWidened(t *testing.T) {
 }
 
 func TestHarmToAnotherService(t *testing.T) {
+	slowtest.Sweep(t)
 	firstAfter := func(y *toy, at time.Duration) int {
 		return slices.IndexFunc(y.others[1], func(o raw.Other) bool { return o.Scheduled >= at })
 	}

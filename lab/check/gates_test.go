@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/lab/raw"
 	"github.com/lanternfeed/ebb/lab/report"
 	"github.com/lanternfeed/ebb/lab/scenario"
@@ -195,6 +196,7 @@ func TestDecayIsBlamedOnTheClientThatServed(t *testing.T) {
 }
 
 func TestOnlyALedgerOutOfReachExcusesLateRecords(t *testing.T) {
+	slowtest.Sweep(t)
 	for event, want := range map[string]report.Status{
 		"kind: crash, target: [relay]":                    report.Hold,
 		"kind: partition, from: [clients], to: [relay]":   report.Hold,

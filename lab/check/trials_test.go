@@ -51,6 +51,7 @@ func procedure(w weather, h harm, seed uint64) (*judged, witnesses) {
 }
 
 func TestThriceTheLatencyIsNeverPutDownToTheMachine(t *testing.T) {
+	slowtest.Sweep(t)
 	inOneWindow := func(second int) float64 {
 		if second/5 == 3 {
 			return 3

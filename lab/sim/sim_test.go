@@ -133,6 +133,7 @@ events: [{at_s: 8, kind: crash, target: [some], for_s: 0.01, repeat: {every_s: 7
 }
 
 func TestTheControlReplaysATrigger(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	o := Options{Shape: scenario.Shape{Hosts: 6}, Scenario: parse(t, `duration_s: 12
 warmup_s: 2

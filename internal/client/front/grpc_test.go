@@ -21,6 +21,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternfeed/ebb/ebbtest"
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 )
 
 // ask checks that the answer is wholly that of the model which its label names, and returns the reason.
@@ -50,6 +51,7 @@ func unary(_ any, s grpc.ServerStream) error {
 }
 
 func TestAGRPCAnswerIsWhollyOneModelsAndSaysWhich(t *testing.T) {
+	slowtest.Sweep(t)
 	for reason, sdk := range endings(t) {
 		_, backend := serveGRPC(t, unary)
 		_, addr := startFront(t, backend, sdk)

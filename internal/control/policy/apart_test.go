@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/client/choose"
 )
 
@@ -53,6 +54,7 @@ func (w *twoServices) burst(calm float64) float64 {
 }
 
 func TestASteadyEndpointDoesNotHideAnothersBursts(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	for _, c := range []struct{ other, calm float64 }{{400, 20}, {1000, 0}} {
 		w := newTwoServices(t, c.other, 300)

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/client/choose"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -228,6 +229,7 @@ func TestSuccessorCarriesOnWithoutADip(t *testing.T) {
 }
 
 func TestSuccessorTrustsNoCutoffOfUnknownAge(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	const p99 = 30 * time.Millisecond // half of what was saved
 	for _, rate := range []float64{1500, 100} {
@@ -302,6 +304,7 @@ func TestHarmfulPlanIsWithdrawnAtOnceAndStillExplored(t *testing.T) {
 }
 
 func TestChanceIsLearnedBySizeAndNeverLocksAPlanOut(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	w := settled(t, "pools: {spot: {kind: opportunistic}}\nplans: {big: {uses: {spot: 3ms}, mode: live}}")
 	w.setCores("spot", 2)

@@ -62,6 +62,7 @@ func TestAHarmlessPlanGrowsThroughBursts(t *testing.T) {
 }
 
 func TestOnlyABurstThatSlowedBaselineHoldsAGrownPlanBack(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	for most, want := range map[float64][2]float64{600: {0, 0.4}, 2000: {0.5, 1}} {
 		for _, calm := range []float64{100, 240} {
@@ -85,6 +86,7 @@ func TestAFirstBurstKeepsToTheAllowance(t *testing.T) {
 }
 
 func TestAHarmedFirstBurstIsNeitherShownNorTheReference(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	for _, calm := range []float64{20, 200} {
 		w := newTwoServices(t, 0, 300)
@@ -122,6 +124,7 @@ func TestBurstsThatOutbidTheLullDoNotPassTheSafeStart(t *testing.T) {
 }
 
 func TestAHarmedBurstAtANearlyIdleEndpointIsNotShown(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	for _, c := range []struct{ other, calm float64 }{{60, 2}, {240, 30}} {
 		w := newTwoServices(t, c.other, 300)

@@ -95,6 +95,7 @@ func TestCutoffFollowsALastingRiseAndItsEnd(t *testing.T) {
 
 // Clients could not see the end of such a rise, and the leader takes a second to.
 func TestARiseOfTheTailAloneIsFollowedOnlyAfterAMinute(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	w, slow := newWorld(t, noLevers), 0.0
 	w.baseline = func(string) time.Duration {
@@ -146,6 +147,7 @@ func TestASlowStartDoesNotSetTheCutoff(t *testing.T) {
 }
 
 func TestABaselineWithTwoSpeedsKeepsItsCutoff(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	for _, hits := range []float64{0.3, 0.5, 0.7} {
 		w := newWorld(t, noLevers)

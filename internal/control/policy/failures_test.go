@@ -55,6 +55,7 @@ func TestAGrownPlanThatMakesEveryBaselineFailIsCut(t *testing.T) {
 }
 
 func TestFailuresThatAreNotAPlansDoingDoNotHoldItBackForGood(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		share func(at time.Duration) float64
@@ -85,6 +86,7 @@ func TestFailuresThatGrowWithAPlanNeverCountAsUsual(t *testing.T) {
 }
 
 func TestPatienceIsOnlyForSpellsLikeThoseThatEarnedIt(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	w := growing(t)
 	w.rate = 180
@@ -155,6 +157,7 @@ func TestSteadyRareFailuresBringNoCut(t *testing.T) {
 }
 
 func TestSteadyFailuresBringNoTrialWhenHealthyTrafficFalls(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	w := growing(t)
 	requests := 0

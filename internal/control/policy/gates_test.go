@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/control/meter"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -31,6 +32,7 @@ func queues(random *rand.Rand, backlog []float64, harm float64) *pb.GateReport {
 }
 
 func TestHarmIsFoundAndNoiseIsNot(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	for _, c := range []struct {
 		hosts, seconds int

@@ -22,6 +22,7 @@ func (w *world) withSmallEndpoint(offersPlan bool) (small *bool) {
 }
 
 func TestAPlanThatFailsASmallEndpointIsCutThereAlone(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	w := growing(t)
 	small := w.withSmallEndpoint(true)

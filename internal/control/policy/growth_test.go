@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/client/choose"
 )
 
@@ -18,6 +19,7 @@ func growing(t *testing.T) *world {
 }
 
 func TestWhatAPlanHasShownOutlastsAnOutageAndALeaderButNotItsVersion(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	w := growing(t)
 	w.within("attempts at the start", w.run(4 * second)["attempts"], 20, 150)
@@ -62,6 +64,7 @@ func TestTrafficTooThinToShowAnythingGetsItsWorkAtOnce(t *testing.T) {
 }
 
 func TestAFleetThatStallsByItselfStillGrows(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	w := growing(t)
 	w.baseline = func(string) time.Duration {
@@ -75,6 +78,7 @@ func TestAFleetThatStallsByItselfStillGrows(t *testing.T) {
 }
 
 func TestAHiccupThatRecursDoesNotHoldAPlanDownForGood(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	w := growing(t)
 	w.baseline = func(string) time.Duration {

@@ -4,9 +4,12 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 )
 
 func TestAnIdlePoolWhoseGatesHoldBackIsNotCalledFull(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	w := withModels(t, twoModels)
 	w.rate = 30_000

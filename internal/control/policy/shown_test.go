@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/client/choose"
 )
 
@@ -62,6 +63,7 @@ func TestAPlanThatHasNeverRunEarnsNoAllowance(t *testing.T) {
 }
 
 func TestAnAllowanceThatWasEarnedInVainIsLostWhenItRuns(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	w := growing(t)
 	w.ending = func(*choose.Input, choose.Decision) choose.Reason {

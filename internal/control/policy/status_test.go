@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/client/choose"
 	"github.com/lanternfeed/ebb/internal/control/meter"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -125,6 +126,7 @@ func TestIdleClientsThatLeaveDoNotRaiseTheRate(t *testing.T) {
 }
 
 func TestStatusGivesTheTimeStolenFromReservedHosts(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	w := settled(t, twoLevers)
 	w.stolen = func(pool string) float64 {

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/client/choose"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -35,6 +36,7 @@ func (w *world) notes(words string) {
 }
 
 func TestShadowForecastsWhatALivePlanWouldGet(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	for _, uses := range []string{"spot: 10ms", "small: 10ms"} {
 		plan := func(mode string) string { return twoModels + fmt.Sprintf("  next: {uses: {%s}, mode: %s}", uses, mode) }
@@ -92,6 +94,7 @@ func TestANewPlanIsNotHeldBackByOldRequestsInThinTraffic(t *testing.T) {
 }
 
 func TestWildRequestsShutNobodyOut(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	for name, wild := range map[string]*pb.Offer{
 		"a hint":          {Size: 1, Plans: []*pb.OfferedPlan{{Name: "big", Hinted: true, Hint: 1e12}}},

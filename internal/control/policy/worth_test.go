@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/client/choose"
 	"github.com/lanternfeed/ebb/internal/control/market"
 )
@@ -25,6 +26,7 @@ func twoTeams(t *testing.T, first, second string, secondsHint, secondsTraffic fl
 }
 
 func TestLargerUnitsStarveNoOtherTeam(t *testing.T) {
+	slowtest.Sweep(t)
 	for _, hint := range []float64{48, 1e-6} {
 		w := twoTeams(t, "", "", hint, 0.5)
 		sums := w.run(5 * second)
@@ -41,6 +43,7 @@ func TestWhatOneTeamLeavesGoesToTheOther(t *testing.T) {
 }
 
 func TestWorthDecidesBetweenPlansThroughAChangeOfLeader(t *testing.T) {
+	slowtest.Sweep(t)
 	w := twoTeams(t, ", worth: 0.12", ", worth: 0.001", 48, 0.5)
 	for range 2 {
 		sums := w.run(5 * second)
@@ -76,6 +79,7 @@ func TestNormalizedTermsLeadToTheSameChoices(t *testing.T) {
 }
 
 func TestAdviceStartsFromNoReplicasAndHoldsStill(t *testing.T) {
+	slowtest.Sweep(t)
 	for name, c := range map[string]struct {
 		worth       string
 		least, most float64

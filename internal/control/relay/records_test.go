@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/base/wait"
 	"github.com/lanternfeed/ebb/internal/control/fanout"
 	"github.com/lanternfeed/ebb/internal/wire/link"
@@ -162,6 +163,7 @@ func recordThrough(t *testing.T, nodes ...*slowLedger) *ebbv1.RecordResults {
 }
 
 func TestASlowLedgerIsWaitedFor(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	slow := &slowLedger{takes: findLeaderWithin + time.Second}
 	if r := recordThrough(t, slow); len(r.GetStatuses()) != 1 {
@@ -177,6 +179,7 @@ func TestAFrozenLedgerNodeIsLeftForTheNext(t *testing.T) {
 }
 
 func TestClientsAreToldWhenNoLedgerNodeAnswers(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	if r := recordThrough(t, &slowLedger{takes: time.Hour, frozen: true}); !strings.Contains(r.GetError(), "neither answers nor says that it leads") {
 		t.Errorf("got %v", r)

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/client/choose"
 	"github.com/lanternfeed/ebb/internal/control/meter"
 	"github.com/lanternfeed/ebb/internal/control/policy"
@@ -126,6 +127,7 @@ func TestLargerUnitsAndMoreTrafficTakeNoMoreOfAFullPool(t *testing.T) {
 }
 
 func TestAShareIsLentWhileUnusedAndBackWithinSeconds(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	w := newWorld(t, twoServices+"services: {a: {shares: {model: 80%}}}", "a", "b")
 	a, b := w.settle(time.Minute)
@@ -171,6 +173,7 @@ func TestASuccessorNeverGoesOnWithTermsThatHaveAStoppedPlan(t *testing.T) {
 }
 
 func TestAPlansCostAndWithdrawalFollowItBetweenServicesAndLeaders(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	w := newWorld(t, twoServices, "a", "b")
 	w.run(20 * time.Second)
@@ -196,6 +199,7 @@ func TestAPlansCostAndWithdrawalFollowItBetweenServicesAndLeaders(t *testing.T) 
 }
 
 func TestEachServiceHasItsOwnLimitOfEndpointsAndOnlyItsOwnTerms(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	var pools, caps, plans strings.Builder
 	for i := range config.MaxListed {

@@ -115,6 +115,7 @@ func TestOnlyEbbsHeadersAreTakenOut(t *testing.T) {
 }
 
 func TestCallsCountUntilAnsweredAndIdleStreamsDoNot(t *testing.T) {
+	slowtest.Sweep(t)
 	overBothVersions(t, func(t *testing.T, h2 bool) {
 		answer := make(chan struct{})
 		c, l, client := web(t, h2, func(w http.ResponseWriter, r *http.Request) {

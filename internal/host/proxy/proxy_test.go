@@ -131,6 +131,7 @@ func TestBaselineOutlivesTheNotice(t *testing.T) {
 }
 
 func TestBaselineIsServedWhileALeavingProxyWaitsForExtraWork(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	s := startShared(t, Warmup{}, func(http.ResponseWriter, *http.Request) {})
 	s.extra.Store(1)

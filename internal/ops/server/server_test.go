@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/client/choose"
 	"github.com/lanternfeed/ebb/internal/control/lease"
 	"github.com/lanternfeed/ebb/internal/ops/server"
@@ -141,6 +142,7 @@ func TestABacklogArrivesWholeAfterAnOutage(t *testing.T) {
 }
 
 func TestConfigurationHistory(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	ctx, s := within(t), pilot(t, plain)
 	op, g := dial(t, plain, s.Addr()), startGate(t, plain, "serving", s.RelayAddr())
@@ -204,6 +206,7 @@ func TestRepeatedChangeTakesEffectOnce(t *testing.T) {
 // TestFailuresUnderLoad takes down a relay and then each leader, while records
 // flow and an operator stops extra work.
 func TestFailuresUnderLoad(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	ctx, addrs := within(t), freeAddrs(t, 3)
 	var servers, relays []*node

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/ops/admin"
 	"github.com/lanternfeed/ebb/internal/ops/server"
 	"github.com/lanternfeed/ebb/internal/wire/identity"
@@ -148,6 +149,7 @@ func TestEveryServiceRefusesACallForAnotherCluster(t *testing.T) {
 }
 
 func TestAGateWorksOnlyWhileItIsClearWhichClusterItIsIn(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	own, other := pilot(t, plain), pilot(t, plain)
 	stated, _ := told(t, own), told(t, other)

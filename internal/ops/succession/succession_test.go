@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/ops/admin"
 	"github.com/lanternfeed/ebb/internal/ops/server"
 	"github.com/lanternfeed/ebb/internal/value/token"
@@ -63,6 +64,9 @@ func TestAllThatAClusterHoldsSurvivesItsImportAndARestart(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
+			if name == "running" {
+				slowtest.Sweep(t)
+			}
 			t.Parallel()
 			ctx, from, to := t.Context(), start(t, t.TempDir()), start(t, t.TempDir())
 			must(from.admin.Apply(ctx, admin.Author{}, []byte(testConfig)))

@@ -19,6 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -112,6 +113,7 @@ func life(fs vfs.FS) (durable uint64, err error) {
 }
 
 func TestDiskMayFailAtAnyWrite(t *testing.T) {
+	slowtest.Sweep(t)
 	for n, reached := int64(1), true; reached; n++ {
 		for _, lasting := range []bool{true, false} {
 			mem := vfs.NewCrashableMem()

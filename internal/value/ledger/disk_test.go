@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/quorum/raftlog"
 	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
 )
@@ -88,6 +89,7 @@ func (c *cluster) pruneForRoom(age time.Duration) {
 }
 
 func TestPruneMakesRoomOnASmallDiskAgainAndAgain(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	disk := &smallDisk{MemFS: vfs.NewMem(), size: 8 << 20}
 	c := onDisk(t, disk)
@@ -100,6 +102,7 @@ func TestPruneMakesRoomOnASmallDiskAgainAndAgain(t *testing.T) {
 }
 
 func TestPruneMakesRoomOnADiskThatOthersHaveFilled(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	disk := &smallDisk{MemFS: vfs.NewMem(), size: 8 << 20}
 	c := onDisk(t, disk)
@@ -110,6 +113,7 @@ func TestPruneMakesRoomOnADiskThatOthersHaveFilled(t *testing.T) {
 
 // Here all that the ledger holds is in its log and its memory.
 func TestPruneFreesTheLog(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	disk := &smallDisk{MemFS: vfs.NewMem(), size: 100 << 30}
 	c := onDisk(t, disk)
@@ -121,6 +125,7 @@ func TestPruneFreesTheLog(t *testing.T) {
 
 // Late outcomes in each block make a prune write every block again.
 func TestAPruneThatRewritesEveryBlockNeedsLittleRoom(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	disk := &smallDisk{MemFS: vfs.NewMem(), size: 16 << 20}
 	c := newCluster(t, 1, func(cfg *Config) { cfg.Quorum.FS, cfg.layout.blockRows, cfg.ReserveBytes = disk, 2000, 1<<10 })

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/value/ledger/block"
 	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
 	"github.com/lanternfeed/ebb/internal/value/token"
@@ -54,6 +55,7 @@ func (c *cluster) scanReport() *ledgerclient.Report {
 }
 
 func TestEveryNodeReportsFromTalliesThroughAPowerLossAndThinning(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	c := newCluster(t, 3)
 	c.sendHistory()

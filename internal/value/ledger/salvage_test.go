@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
 	"github.com/lanternfeed/ebb/internal/wire/identity"
 )
@@ -72,6 +73,7 @@ func TestSalvageGoesOnPastADamagedBlock(t *testing.T) {
 }
 
 func TestEachPassOfACopyBringsOnlyWhatIsNew(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	from, to, source := newCluster(t, 1), newCluster(t, 3), newSource(1)
 	copier := ledgerclient.Copier{From: from.client, To: to.client}

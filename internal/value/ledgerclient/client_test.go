@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 	"github.com/lanternfeed/ebb/transport"
@@ -91,6 +92,7 @@ func TestOnlyTheLeaderOrAMajorityRefusesForGood(t *testing.T) {
 }
 
 func TestANameThatMovesToAnotherHostIsFollowed(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	old := append(playNodes(t, []playedNode{{code: codes.Unavailable}}), playNodes(t, []playedNode{{leads: true}})...)
 	var dials atomic.Int32

@@ -37,6 +37,7 @@ type frozen struct{ *uplift.Estimator }
 func (frozen) Estimates() *ebbv1.Estimates { return &ebbv1.Estimates{} }
 
 func TestDriftIsActedOnWithinAMinuteOfItsEnd(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	var fans, harmed, lurkers, helped float64
 	for seed := range uint64(4) {
@@ -60,6 +61,7 @@ func TestDriftIsActedOnWithinAMinuteOfItsEnd(t *testing.T) {
 }
 
 func TestRightHintsAreNotMadeWorse(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	for _, noise := range []float64{3.5, 100} {
 		if got := shareOfHintsAlone(noise, 2*time.Minute, 7); got < 0.9 {
@@ -94,6 +96,7 @@ func TestLearningCostsLittleWhenHintsAreRight(t *testing.T) {
 }
 
 func TestNeitherConfoundingNorLostCapacityReadsAsLostValue(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	// No hints, so all that is known comes from exploration.
 	segment := upliftest.Segment{Name: "s", PerSecond: 3000, Base: 10, Uplift: [3]float64{2, 0, -2}}
@@ -115,6 +118,7 @@ func TestNeitherConfoundingNorLostCapacityReadsAsLostValue(t *testing.T) {
 }
 
 func TestOutcomesSettleWhetherHintsDifferByNoiseOrBySignal(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	segment := upliftest.Segment{Name: "s", PerSecond: 3000, Base: 2, Hinted: [3]float64{2, 3, 4}, Uplift: [3]float64{2, 3, 4}}
 	for _, exact := range []bool{false, true} {

@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/value/feature"
 	"github.com/lanternfeed/ebb/internal/value/token"
 	"github.com/lanternfeed/ebb/internal/value/uplift"
@@ -17,6 +18,7 @@ import (
 )
 
 func TestFeaturesDeliverMoreThanSegmentsAndNeverClearlyLess(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	type audience = upliftest.Audience
 	byCountry := func(r *rand.Rand, _ []float64, v *upliftest.Visitor) {

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/value/uplift"
 	"github.com/lanternfeed/ebb/internal/value/uplift/upliftest"
 )
@@ -115,6 +116,7 @@ func deferred(share float64) upliftest.Vigil {
 }
 
 func TestOnlyRealHarmIsProven(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		upliftest.Vigil
@@ -147,6 +149,7 @@ func TestOnlyRealHarmIsProven(t *testing.T) {
 }
 
 func TestQuickZerosDoNotVouchForSlowPurchases(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	v := baskets(1.2)
 	v.PerSecond, v.Length = 800, 40*time.Second
@@ -183,6 +186,7 @@ func TestALateUploadHidesNoHarmThatItCouldNotUndo(t *testing.T) {
 // Until the next upload, a plan that halves clicks gives the very records of one that moves half of them into
 // that upload. So no rule can withdraw the first sooner and spare the second.
 func TestAfterALargeLateUploadOnlyWaitingTellsHarmFromDelay(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	const turn, next = 5 * time.Minute, 8 * time.Minute
 	run := func(harmless bool) (digest uint64, proven time.Duration) {

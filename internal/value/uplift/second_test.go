@@ -83,6 +83,7 @@ func TestIntervalsCoverTheTruthWithRefusalsAndSecondChoices(t *testing.T) {
 }
 
 func TestTheRunningEstimateIsNotMovedBySecondChoices(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	for _, missingIsZero := range []bool{false, true} {
 		e, now := uplift.New(missingIsZero), time.Duration(0)
