@@ -21,6 +21,7 @@ The steps have the form of a prune that deletes nothing, which 0.3 passes over. 
 - **Served versions** split time by evidence from the whole period. An hour keeps its sums apart at each of its own changes, which include all that a report can need. If a late record shows a change inside joined sums, the hour is made again.
 - **Lost notices** are judged by an outcome's neighbors, which may be in other hours. Keeping their bits in each tally would grow with the clients, so the verdict comes from the set that finds duplicates.
   That set does not know who had a notice, so the scan's rule changed too: the witness is now a request with *only* a notice. Verdicts that may still change are held as records, up to 4,224 an hour.
+  The rest were at first filed for good, which was [a bug](bugs/bug-tallies-depend-on-order.md).
 - **The sticky holdout's periods** now grow with the length of the report, up to 17 minutes. That moved its estimates by up to a tenth of their margins from the earlier scan's, and the widths by 0.4%.
 - **The bound on wild hints** depends on the order of records, in a scan too. It stays approximate. With 250 segments, 1 of 2,151 estimates differed by over 5% of its margin (8%), and the worst width by 14%.
 

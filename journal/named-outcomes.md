@@ -11,7 +11,7 @@ A token took one outcome, so a plan that won clicks and drew complaints looked l
 | **A row with a name, in a new format that waits for every member** | Kept. |
 
 Duplicates are found in the same set of bits as before, under the token's source with the name's hash folded in. A table of names would need a limit, and one sender of junk names could use it up for good.
-A named row never stands for its request. Otherwise a complaint from a time whose notices were lost would look like a notice, and vouch for the clicks around it.
+At first a named row never stood for its request, which was [a bug](bugs/bug-tallies-depend-on-order.md). The fear was that a complaint from a time whose notices were lost would look like a notice, and vouch for the clicks around it.
 
 On the wire, a plain `name` field would have been dropped by a relay of 0.3, and the complaint acknowledged as the click. Leaving `outcome` unset would have had it acknowledged as a notice, and lost.
 So `outcome` is NaN beside a named one. 0.3 refuses that, and the sender reads the refusal as `upgrading` and tries again.

@@ -120,7 +120,7 @@ func (d door) check(entries []*ebbv1.LedgerEntry) ([]ebbv1.EntryStatus, *block.B
 			if a.Shared != (token.Shared{}) && !d.extended() {
 				a.Shared = token.Shared{}
 			}
-			rows.Add(&uplift.Record{Assignment: a, HasOutcome: e.Outcome != nil, Outcome: outcome, Name: name})
+			rows.Add(&uplift.Record{Assignment: a, First: name != "", HasOutcome: e.Outcome != nil, Outcome: outcome, Name: name})
 		}
 	}
 	return statuses, rows, nil

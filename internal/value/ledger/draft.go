@@ -14,19 +14,20 @@ const (
 	maxTallySize = 100_000
 	// draftBytes is how much memory the drafts of several hours may take together.
 	draftBytes = 96 << 20
-	// A tally holds so many doubts that now seem fair, and so many that do not. The rest count as they seem.
-	maxFairDoubts, maxUnfairDoubts = 128, 4096
+	// A tally holds these fractions of a block of doubts that now seem fair, and of those that do not. The rest are guessed.
+	fairDoubtsShare, unfairDoubtsShare = 512, 16
 )
 
 // A draft is a tally that records are being added to.
 type draft struct {
-	sums        *uplift.Hour
-	assignments uint64
+	sums               *uplift.Hour
+	assignments, facts uint64
 	// doubts are the outcomes for which later records may yet change whether their time's notices count as lost.
 	// They are kept out of the sums, and judged each time that the tally is read.
 	doubts                   block.Block
 	fairDoubts, unfairDoubts int
-	// final says that nothing is to be held as a doubt.
+	guesses                  guesses
+	// final says that every verdict is taken as sure.
 	final bool
 	// A draft that is spoilt must be made again from all of its records.
 	spoilt, tooLarge bool
@@ -35,20 +36,25 @@ type draft struct {
 func (d *draft) add(from *tallier, r *uplift.Record) error {
 	if r.First {
 		d.assignments++
+		d.facts++
+	}
+	if r.HasOutcome {
+		d.facts++
 	}
 	if d.spoilt || d.tooLarge {
 		return nil
 	}
-	if r.Noticed() {
-		d.sums.Add(r, true)
-		return nil
+	fair, sure, err := from.store.seen.judge(from.db, r)
+	if sure || d.final {
+		d.sums.Add(r, fair)
+		return err
 	}
-	fair, sure, err := from.store.seen.judge(from.db, r.ID)
-	held, most := &d.fairDoubts, maxFairDoubts
+	held, share := &d.fairDoubts, fairDoubtsShare
 	if !fair {
-		held, most = &d.unfairDoubts, maxUnfairDoubts
+		held, share = &d.unfairDoubts, unfairDoubtsShare
 	}
-	if sure || d.final || *held == most {
+	if *held == from.store.layout.blockRows/share {
+		d.guesses.add(r.ID, fair)
 		d.sums.Add(r, fair)
 		return err
 	}
@@ -65,7 +71,7 @@ func (d *draft) tidy(now int64) {
 }
 
 func (d *draft) encode(h tallyHead) tally {
-	if h.Assignments, h.TooLarge = d.assignments, d.tooLarge; d.tooLarge {
+	if h.Assignments, h.Facts, h.TooLarge = d.assignments, d.facts, d.tooLarge; d.tooLarge {
 		*d = draft{sums: uplift.NewHour(nil, nil)}
 	}
 	rollouts, sums := d.sums.Encode()
@@ -73,25 +79,31 @@ func (d *draft) encode(h tallyHead) tally {
 	for _, section := range [][]byte{block.Compress(rollouts), d.doubts.Compressed(), block.Compress(sums)} {
 		data = protowire.AppendBytes(data, section)
 	}
+	if h.Guessed = len(d.guesses) > 0; h.Guessed {
+		data = append(data, d.guesses.compressed()...)
+	}
 	return newTally(h, data)
 }
 
 // unpacked is the contents of a tally.
 type unpacked struct {
-	rollouts, compressedSums []byte
-	doubts                   block.Block
+	rollouts, compressedSums, compressedGuesses []byte
+	doubts                                      block.Block
 }
+
+var errShortTally = errors.New("a stored tally is cut short")
 
 func (t *tally) unpack() (u unpacked, err error) {
 	var sections [3][]byte
-	for i, rest := 0, t.data; i < len(sections); i++ {
+	rest := t.data
+	for i := range sections {
 		var n int
 		if sections[i], n = protowire.ConsumeBytes(rest); n < 0 {
-			return u, errors.New("a stored tally is cut short")
+			return u, errShortTally
 		}
 		rest = rest[n:]
 	}
-	u.compressedSums = sections[2]
+	u.compressedSums, u.compressedGuesses = sections[2], rest
 	u.rollouts, err = block.Decompress(sections[0])
 	return u, errors.Join(err, u.doubts.Decode(sections[1]))
 }

@@ -30,7 +30,8 @@ func (e *estimators) observe(at time.Duration, rows *block.Block) {
 		return
 	}
 	_ = rows.Each(func(r *uplift.Record) error {
-		if r.Name == "" {
+		// While notices are lost, the requests that have a named outcome are no fair sample for any other outcome.
+		if r.First = r.First && r.Name == ""; r.Name == "" {
 			e.unknown.Observe(at, r)
 			e.zero.Observe(at, r)
 		}

@@ -54,7 +54,7 @@ func keepSome(db pebble.Reader, l layout, before int64) (proposals [][]byte, err
 	var size uint64
 	for _, hour := range slices.Sorted(maps.Keys(t.heads)) {
 		h := t.heads[hour]
-		if was, ok := kept[hour]; hour >= hourOf(before) || h.From < t.store.doomedBefore || ok && was.Assignments >= h.Assignments || size > keepStepBytes {
+		if was, ok := kept[hour]; hour >= hourOf(before) || h.From < t.store.doomedBefore || ok && was.Facts >= h.Facts || size > keepStepBytes {
 			continue
 		}
 		if h.TooLarge {
@@ -69,16 +69,16 @@ func keepSome(db pebble.Reader, l layout, before int64) (proposals [][]byte, err
 		if err != nil {
 			return nil, err
 		}
-		d.assignments = h.Assignments
+		d.assignments, d.facts = h.Assignments, h.Facts
 		final := d.encode(tallyHead{Hour: hour, Kept: true})
 		proposals, size = append(proposals, final.proposals()...), size+final.Size
 	}
 	return proposals, nil
 }
 
-// restoreTally leaves out an hour that has been pruned here with its tally, or whose tally here has as many assignments.
+// restoreTally leaves out an hour that has been pruned here with its tally, or whose tally here has as many assignments and outcomes.
 func (s service) restoreTally(ctx context.Context, piece *ebbv1.TallyPiece) error {
-	h := tallyHead{Hour: piece.GetHour(), Size: piece.GetSize(), Checksum: piece.GetChecksum(), Assignments: piece.GetAssignments(), Kept: true}
+	h := tallyHead{Hour: piece.GetHour(), Size: piece.GetSize(), Checksum: piece.GetChecksum(), Facts: piece.GetFacts(), Kept: true}
 	index := uint64(piece.GetIndex())
 	if h.Hour < 0 || h.Hour >= hourOf(endOfTime) || index >= h.pieces() || uint64(len(piece.GetData())) != min(h.Size-index*pieceBytes, pieceBytes) {
 		return status.Error(codes.InvalidArgument, "a piece of a tally is damaged")
@@ -94,7 +94,7 @@ func (s service) restoreTally(ctx context.Context, piece *ebbv1.TallyPiece) erro
 			return errors.Join(getIfPresent(db, tableKeptHeads.key(uint64(h.Hour)), decode(&had)), getIfPresent(db, tableForgotten.key(), decode(&forgotten)))
 		})
 	}
-	if err == nil && h.Hour*hourSeconds >= forgotten && (!had.Kept || had.Assignments < h.Assignments) {
+	if err == nil && h.Hour*hourSeconds >= forgotten && (!had.Kept || had.Facts < h.Facts) {
 		err = s.proposeTallyStep(ctx, tallyStep{Head: h, Index: index}.proposal(piece.GetData()))
 	}
 	if errors.Is(err, errOvertaken) {

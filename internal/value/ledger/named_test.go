@@ -44,9 +44,9 @@ func TestAGuardrailIsBrokenOnlyPastItsToleratedLoss(t *testing.T) {
 				if a.Delivered = a.Treated && random.IntN(2) == 0; a.Delivered {
 					gain, complaints = 2, complaints+harm
 				}
-				rows.Add(&uplift.Record{Assignment: a, HasOutcome: true, Name: "watch_time", Outcome: gain + random.NormFloat64()})
+				rows.Add(&uplift.Record{Assignment: a, First: true, HasOutcome: true, Name: "watch_time", Outcome: gain + random.NormFloat64()})
 				if rows.Add(&uplift.Record{Assignment: a}); random.Float64() < complaints {
-					rows.Add(&uplift.Record{Assignment: a, HasOutcome: true, Name: "complaints", Outcome: 1})
+					rows.Add(&uplift.Record{Assignment: a, First: true, HasOutcome: true, Name: "complaints", Outcome: 1})
 				}
 			}
 			b.apply(rows.AppendTo(commandAppend.with(uint64(second+1)*uint64(time.Second), nil)))

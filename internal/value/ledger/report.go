@@ -116,21 +116,23 @@ func (t *tallier) cover(ctx context.Context, since, until int64) (tallyHeads, er
 }
 
 // addKept puts kept tallies among the heads. If a restore has brought records into such an hour, it may or may not have
-// counted them already. So whichever of the two has more assignments stands for the hour.
+// counted them already. So whichever of the two has more assignments and outcomes stands for the hour.
 func addKept(db pebble.Reader, heads tallyHeads, since, until int64, report *ledgerclient.Report) error {
 	kept, err := readHeads(db, tableKeptHeads)
 	for hour, h := range kept {
-		switch from, to, records := hour*hourSeconds, (hour+1)*hourSeconds, heads[hour].Assignments; {
+		switch from, to, records := hour*hourSeconds, (hour+1)*hourSeconds, heads[hour].Facts; {
 		case to <= since || from >= until:
 		case from < since || to > until:
 			if records == 0 {
 				report.SplitHours++
-			}
-		default:
-			if records > 0 && records != h.Assignments {
+			} else if records != h.Facts {
 				report.RivalHours++
 			}
-			if h.Assignments > records || records == 0 {
+		default:
+			if records > 0 && records != h.Facts {
+				report.RivalHours++
+			}
+			if h.Facts > records || records == 0 {
 				heads[hour] = h
 				report.KeptHours++
 			}

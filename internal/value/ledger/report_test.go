@@ -132,6 +132,21 @@ func TestAGroupTakesNoNameUntilItHasHeardFromEveryMember(t *testing.T) {
 	eventually(t, "the name is taken", func() bool { return ledgerclient.Refusal(must(c.client.Append(patient(t), entries))[1]) == nil })
 }
 
+func TestANamedOutcomeWhoseNoticeIsLostIsAnAssignment(t *testing.T) {
+	t.Parallel()
+	c, signed := newCluster(t, 1), newSource(1).entries(1, time.Now())[0].Token
+	for _, name := range []string{"clicks", "complaints", ""} {
+		eventually(t, "the outcome is taken", func() bool {
+			return ledgerclient.Refusal(must(c.client.Append(patient(t), []*ebbv1.LedgerEntry{ledgerclient.Entry(signed, name, 1)}))[0]) == nil
+		})
+		var exported int
+		must(0, c.client.Records(patient(t), "", func(*ledgerclient.Record) error { exported++; return nil }))
+		if counted := c.hosts[0].node.Info().Assignments; counted != 1 || exported != 1 {
+			t.Errorf("after %q, the ledger counts %d assignments and exports %d", name, counted, exported)
+		}
+	}
+}
+
 func TestAReportSaysThatItHasRecordsFromBeforeAPrune(t *testing.T) {
 	t.Parallel()
 	c, pruned := newCluster(t, 1), time.Now().Add(-time.Hour)

@@ -56,7 +56,7 @@ func (c *Config) salvage(ctx context.Context, db pebble.Reader, to *ledgerclient
 			default:
 				// Notices that are still there are sent too, since their outcomes may be unreadable.
 				if store.thinned > 0 {
-					addNotices(&rows)
+					_ = store.addNotices(db, &rows) // Where the seen set is damaged it adds one anyway, which is at worst a duplicate.
 				}
 				if err := give(new(ebbv1.ScanPart), &rows); err != nil {
 					return err

@@ -85,16 +85,32 @@ func (s *scanner) merge(db pebble.Reader, b *block.Block) error {
 	for _, row := range b.Rows {
 		if b.Name(&row) == wanted {
 			kept = append(kept, row)
-		} else if !row.Named() {
-			if answered, err := s.store.seen.answered(db, namedID(row.ID, wanted)); err != nil {
-				return err
-			} else if !answered {
-				kept = append(kept, row.Notice())
-			}
+			continue
+		}
+		stands, err := s.standsIn(db, &row)
+		if err != nil {
+			return err
+		} else if stands {
+			kept = append(kept, row.Notice())
 		}
 	}
 	b.Rows, b.Dropped = kept, nil
 	return nil
+}
+
+// standsIn reports whether a row is the one to stand for an assignment that lacks the outcome that was asked for.
+// That is its outcome with no name, or else its first row.
+func (s *scanner) standsIn(db pebble.Reader, row *block.Row) (bool, error) {
+	if row.Named() {
+		if !row.First() {
+			return false, nil
+		}
+		if answered, err := s.store.seen.answered(db, row.ID); err != nil || answered {
+			return false, err
+		}
+	}
+	answered, err := s.store.seen.answered(db, namedID(row.ID, s.request.Outcome))
+	return !answered, err
 }
 
 func (s *scanner) sendEnd() error {

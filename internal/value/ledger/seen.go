@@ -20,24 +20,34 @@ const (
 	pageBytes = 4 + 2*pageIDs/8
 )
 
+type pageBits [pageIDs / 8]byte
+
 // A page says, for a run of one source's IDs, which are known and which have an outcome.
 type page struct {
 	newest          uint32 // The latest issue time among them: the page must outlive that token.
-	known, answered [pageIDs / 8]byte
+	known, answered pageBits
+	// byName are those whose first news was a named outcome, and noticed those whose first news with no name was a notice.
+	// Only the extended format stores them.
+	noticed, byName pageBits
 	touched, dirty  bool // Since the last checkpoint.
 }
 
 func (p *page) decode(data []byte) error {
-	if len(data) != pageBytes {
+	if len(data) != pageBytes && len(data) != pageBytes+2*len(pageBits{}) {
 		return errors.New("corrupt page of assignment ids")
 	}
 	p.newest = be.Uint32(data)
 	copy(p.answered[:], data[4+copy(p.known[:], data[4:]):])
+	copy(p.byName[:], data[pageBytes+copy(p.noticed[:], data[pageBytes:]):])
 	return nil
 }
 
 func (p *page) encode() []byte {
-	return append(append(be.AppendUint32(make([]byte, 0, pageBytes), p.newest), p.known[:]...), p.answered[:]...)
+	data := append(append(be.AppendUint32(make([]byte, 0, pageBytes), p.newest), p.known[:]...), p.answered[:]...)
+	if p.noticed != (pageBits{}) || p.byName != (pageBits{}) {
+		data = slices.Concat(data, p.noticed[:], p.byName[:])
+	}
+	return data
 }
 
 type pageID struct{ source, number uint64 }
@@ -73,23 +83,65 @@ func namedID(id token.ID, name string) token.ID {
 	return id
 }
 
-// add reports whether the row is news, and marks it if it is the first news of its assignment.
+// add reports whether the row is news, and marks it if it is its assignment's first with no name.
+// A named outcome keeps a mark that it comes with if it is the first of all. Live ones come marked. In a backup, the notice may follow.
 func (s seenSet) add(db pebble.Reader, row *block.Row, name string) (news bool, err error) {
 	p, at, bit, err := s.locate(db, namedID(row.ID, name))
 	if err != nil {
 		return false, err
 	}
-	first := p.known[at]&bit == 0
+	first := (p.known[at]&^p.byName[at]|p.noticed[at]|p.answered[at])&bit == 0
 	if !first && (!row.HasOutcome() || p.answered[at]&bit != 0) {
 		return false, nil
 	}
-	row.SetFirst(first && name == "")
 	p.known[at] |= bit
 	if row.HasOutcome() {
 		p.answered[at] |= bit
+	} else {
+		p.noticed[at] |= bit
 	}
 	p.newest, p.dirty = max(p.newest, row.Issued), true
-	return true, nil
+	if name == "" {
+		row.SetFirst(first)
+	} else if row.First() {
+		err = s.addByName(db, row)
+	}
+	return true, err
+}
+
+// addByName makes a named outcome's assignment known, or else unmarks the row.
+func (s seenSet) addByName(db pebble.Reader, row *block.Row) error {
+	p, at, bit, err := s.locate(db, row.ID)
+	if row.SetFirst(err == nil && p.known[at]&bit == 0); row.First() {
+		p.known[at] |= bit
+		p.byName[at] |= bit
+		p.newest, p.dirty = max(p.newest, row.Issued), true
+	}
+	return err
+}
+
+// countOnce takes rows that have been added. Where a named outcome stands for the assignment, it drops the notice or unmarks the outcome.
+func (s seenSet) countOnce(db pebble.Reader, rows *block.Block) error {
+	kept := rows.Rows[:0]
+	for _, row := range rows.Rows {
+		if row.First() && !row.Named() {
+			byName, err := s.knownByName(db, row.ID)
+			if err != nil {
+				return err
+			}
+			row.SetFirst(!byName)
+		}
+		if row.First() || row.HasOutcome() {
+			kept = append(kept, row)
+		}
+	}
+	rows.Rows = kept
+	return nil
+}
+
+func (s seenSet) knownByName(db pebble.Reader, id token.ID) (bool, error) {
+	p, at, bit, err := s.locate(db, id)
+	return err == nil && p.byName[at]&bit != 0, err
 }
 
 func (s seenSet) known(db pebble.Reader, id token.ID) (bool, error) {
@@ -102,24 +154,38 @@ func (s seenSet) answered(db pebble.Reader, id token.ID) (bool, error) {
 	return err == nil && p.answered[at]&bit != 0, err
 }
 
-// judge says whether an ID is from a time whose notices arrived, and whether no later record can change that.
-func (s seenSet) judge(db pebble.Reader, id token.ID) (fair, sure bool, err error) {
-	// A block of IDs starts one past a multiple of 64, so its last is in the next word of the bits, and may be in the next page.
-	first, place := id.Block()
-	var known, answered [2]uint64
-	for i := range known {
-		p, at, _, err := s.locate(db, token.ID{Source: id.Source, Seq: first.Seq - 1 + uint64(i)*token.IDsInBlock})
-		if err != nil {
-			return false, false, err
-		}
-		known[i], answered[i] = binary.LittleEndian.Uint64(p.known[at:]), binary.LittleEndian.Uint64(p.answered[at:])
+// judge says whether a record is from a time whose notices arrived, and whether no later record can change that.
+func (s seenSet) judge(db pebble.Reader, r *uplift.Record) (fair, sure bool, err error) {
+	if !r.HasOutcome {
+		return true, true, nil
 	}
-	all := known[0]>>1 | known[1]<<63
-	return uplift.FairIDs(all, answered[0]>>1|answered[1]<<63)>>place&1 != 0, all == math.MaxUint64, nil
+	if p, at, bit, err := s.locate(db, r.ID); err != nil || p.noticed[at]&^p.byName[at]&bit != 0 || r.Noticed(p.byName[at]&bit != 0) {
+		return true, true, err
+	}
+	first, place := r.ID.Block()
+	all, sure, err := s.judgeBlock(db, first)
+	return all>>place&1 != 0, sure, err
+}
+
+// judgeBlock is judge with a bit for each ID of a block.
+func (s seenSet) judgeBlock(db pebble.Reader, first token.ID) (fair uint64, sure bool, err error) {
+	// A block of IDs starts one past a multiple of 64, so its last is in the next word of the bits, and may be in the next page.
+	var known, answered, noticed [2]uint64
+	for i := range known {
+		p, at, _, err := s.locate(db, token.ID{Source: first.Source, Seq: first.Seq - 1 + uint64(i)*token.IDsInBlock})
+		if err != nil {
+			return 0, false, err
+		}
+		word := binary.LittleEndian.Uint64
+		byName := word(p.byName[at:]) // The notices of these are in no backup, so they must not count.
+		known[i], answered[i], noticed[i] = word(p.known[at:]), word(p.answered[at:])|byName, word(p.noticed[at:])&^byName
+	}
+	own := func(words [2]uint64) uint64 { return words[0]>>1 | words[1]<<63 }
+	return own(noticed) | uplift.FairIDs(own(known), own(answered)), own(known) == math.MaxUint64, nil
 }
 
 // save writes the pages that have changed, and then evicts.
-func (s seenSet) save(batch *pebble.Batch) error {
+func (s seenSet) save(batch *pebble.Batch, format uint32) error {
 	var dirty []pageID
 	for id, p := range s {
 		if p.dirty {
@@ -132,12 +198,21 @@ func (s seenSet) save(batch *pebble.Batch) error {
 	})
 	s.evict()
 	for _, id := range dirty {
+		if format != extendedFormat { // Cleared in memory too, so that a node which restarts agrees with the others.
+			s[id].noticed = pageBits{}
+		}
 		if err := batch.Set(id.key(), s[id].encode(), nil); err != nil {
 			return err
 		}
 		s[id].dirty = false
 	}
 	return nil
+}
+
+func (s seenSet) evictOver(pages int) {
+	if len(s) > pages {
+		s.evict()
+	}
 }
 
 // evict drops the saved pages that have not been used since it last ran.

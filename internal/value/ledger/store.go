@@ -129,10 +129,11 @@ func (s *store) replayJournal(db pebble.Reader) error {
 				}
 			}
 			s.estimators.observe(time.Duration(be.Uint64(entry)), &rows)
+			err := s.seen.countOnce(db, &rows)
 			if number >= s.meta.OpenEntry {
 				s.open.Extend(&rows)
 			}
-			return nil
+			return err
 		})
 		if err != nil {
 			return fmt.Errorf("journal entry %d: %w", number, err)
@@ -189,8 +190,11 @@ func (s *store) add(db pebble.Reader, batch *pebble.Batch, at time.Duration, row
 		return nil, err
 	}
 	s.meta.Entries++
-	s.meta.Counts.add(1, summarize(rows).Counts)
 	s.estimators.observe(at, rows)
+	if err := s.seen.countOnce(db, rows); err != nil {
+		return nil, err
+	}
+	s.meta.Counts.add(1, summarize(rows).Counts)
 	s.open.Extend(rows)
 
 	switch {
@@ -221,12 +225,7 @@ func (s *store) pruned(db pebble.Reader, row *block.Row, live bool) (bool, error
 }
 
 // trim bounds the seen set where no checkpoint does: in a scan, or a long run of duplicates.
-func (s *store) trim() {
-	const maxPages = 1 << 20
-	if len(s.seen) > maxPages {
-		s.seen.evict()
-	}
-}
+func (s *store) trim() { s.seen.evictOver(1 << 20) }
 
 func (s *store) seal(batch *pebble.Batch) error {
 	if len(s.open.Rows) == 0 {
@@ -248,7 +247,7 @@ func writeBlock(batch *pebble.Batch, number uint64, b *block.Block) error {
 
 func (s *store) checkpoint(batch *pebble.Batch) error {
 	saved, err := s.estimators.encode()
-	err = errors.Join(err, s.seal(batch), s.seen.save(batch),
+	err = errors.Join(err, s.seal(batch), s.seen.save(batch, s.meta.Format),
 		batch.Set(tableEstimators.key(), saved, nil), tableJournal.clear(batch))
 	s.meta.CheckpointBlocks, s.meta.CheckpointEntries = s.meta.Blocks, s.meta.Entries
 	return err

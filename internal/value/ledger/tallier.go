@@ -29,7 +29,12 @@ type tallier struct {
 
 	rows   block.Block
 	latest int64 // The latest time of issue that has been read.
+	// arrived has the IDs of the rows that advance is adding.
+	arrived *idFilter
 }
+
+// maxTallierPages bounds the part of the seen set that a tallier holds, at about 150 bytes a page.
+const maxTallierPages = 1 << 17
 
 func unheard(int) error { return nil }
 
@@ -78,6 +83,7 @@ func (t *tallier) eachBlock(ctx context.Context, from, to uint64, since, until i
 		if err == nil {
 			err = visit(number, &t.rows)
 		}
+		t.store.seen.evictOver(maxTallierPages)
 		ended = err != nil
 		return err
 	}
@@ -109,14 +115,17 @@ const leastBlocks = 8
 func (t *tallier) advance(ctx context.Context, to uint64, first, last int64) error {
 	drafts, reached := map[int64]*draft{}, to
 	since, until := max(first*hourSeconds, t.store.doomedBefore), last*hourSeconds
-	err := t.eachBlock(ctx, t.tallied, to, since, until, func(number uint64, rows *block.Block) error {
+	t.arrived = new(idFilter)
+	// The rows just outside the period may be neighbors of those in it.
+	err := t.eachBlock(ctx, t.tallied, to, since-hourSeconds, until+hourSeconds, func(number uint64, rows *block.Block) error {
+		t.arrived.add(rows)
 		if err := t.addBlock(drafts, number, rows, since, until); err != nil {
 			return err
 		}
 		var size int
 		for _, d := range drafts {
 			d.tidy(t.latest)
-			size += d.sums.Bytes()
+			size += d.sums.Bytes() + 2*guessBytes*len(d.guesses)
 		}
 		if size > draftBytes && (len(drafts) > 1 && number >= t.tallied+leastBlocks || size > 4*draftBytes) {
 			reached = number + 1
@@ -126,7 +135,14 @@ func (t *tallier) advance(ctx context.Context, to uint64, first, last int64) err
 	})
 	for hour, h := range t.heads {
 		from, end := t.span(hour)
-		if due := h.From != from || h.Open && t.latest >= end+uplift.OpenSeconds; due && err == nil && drafts[hour] == nil && since < end && from < until {
+		if err != nil || drafts[hour] != nil || end <= since || from >= until {
+			continue
+		}
+		due := h.From != from || h.Open && t.latest >= end+uplift.OpenSeconds
+		if !due {
+			due, err = t.review(hour, func(token.ID, guess) {})
+		}
+		if due {
 			drafts[hour], err = t.reopen(hour)
 		}
 	}
@@ -184,7 +200,7 @@ func (t *tallier) reopen(hour int64) (*draft, error) {
 	if err == nil {
 		err = errors.Join(rollouts.Merge(u.rollouts), u.doubts.Each(func(r *uplift.Record) error { return d.add(t, r) }))
 	}
-	d.assignments, d.tooLarge = h.Assignments, h.TooLarge
+	d.assignments, d.facts, d.tooLarge = h.Assignments, h.Facts, h.TooLarge
 	return d, err
 }
 
@@ -204,6 +220,10 @@ func (t *tallier) finish(ctx context.Context, hour int64, d *draft, through uint
 		if err = errors.Join(err, u.mergeInto(d.sums)); err != nil {
 			return err
 		}
+		if _, err := t.review(hour, d.guesses.join); err != nil {
+			return err
+		}
+		d.spoilt = d.guesses.spoil(d.assignments)
 	}
 	from, to := t.span(hour)
 	now := t.latest
@@ -265,6 +285,9 @@ func (t *tallier) addNoticesOfOpenOutcomes(add func(*uplift.Record) error) error
 		if r.First {
 			open[r.ID] = true
 		} else if r.Name == "" && !open[r.ID] {
+			if byName, err := t.store.seen.knownByName(t.db, r.ID); err != nil || byName {
+				return err
+			}
 			r.First, r.HasOutcome = true, false
 			return add(r)
 		}

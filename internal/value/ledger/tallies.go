@@ -26,6 +26,10 @@ type tallyHead struct {
 	Through                     uint64
 	From                        int64
 	Size, Checksum, Assignments uint64
+	// Facts counts assignments and outcomes. Every record adds to it, so of two copies of an hour the later one has more.
+	Facts uint64
+	// Guessed says that later records may show its sums to be wrong; see guesses.go.
+	Guessed bool
 	// Open says that its last seconds are still kept apart, and TooLarge that it has too many cells to be stored.
 	Open, TooLarge bool
 	// A Kept tally stands for records that have been pruned. Any other can be made again.
@@ -53,7 +57,7 @@ type tally struct {
 }
 
 func newTally(h tallyHead, data []byte) tally {
-	h.Size, h.Checksum = uint64(len(data)), ledgerclient.UpdateChecksum(ledgerclient.TallyChecksum(h.Hour, h.Assignments), data)
+	h.Size, h.Checksum = uint64(len(data)), ledgerclient.UpdateChecksum(ledgerclient.TallyChecksum(h.Hour, h.Facts), data)
 	return tally{h, data}
 }
 
@@ -138,10 +142,16 @@ func (s *store) takePiece(db pebble.Reader, batch *pebble.Batch, h tallyHead, in
 		return false, nil
 	}
 	hour := uint64(h.Hour)
+	if heads == tableKeptHeads {
+		var had tallyHead
+		if err := getIfPresent(db, heads.key(hour), decode(&had)); err != nil || had.Facts > h.Facts {
+			return false, err
+		}
+	}
 	if err := batch.Set(pieces.key(hour, h.Checksum, index), piece, nil); err != nil || index+1 < h.pieces() {
 		return true, err
 	}
-	earlier, checksum := uint64(0), ledgerclient.TallyChecksum(h.Hour, h.Assignments)
+	earlier, checksum := uint64(0), ledgerclient.TallyChecksum(h.Hour, h.Facts)
 	var replaced [][]byte
 	err = eachBetween(db, pieces.key(hour), pieces.key(hour+1), func(key, value []byte) error {
 		if be.Uint64(key[9:]) != h.Checksum {
@@ -177,7 +187,7 @@ func sendKept(db pebble.Reader, send func(*ebbv1.ScanPart) error) (sent uint64, 
 	for _, hour := range slices.Sorted(maps.Keys(heads)) {
 		t, err := readTally(db, heads[hour])
 		for index := uint64(0); err == nil && index < t.pieces(); index, sent = index+1, sent+1 {
-			piece := &ebbv1.TallyPiece{Hour: hour, Index: uint32(index), Data: t.piece(index), Size: t.Size, Checksum: t.Checksum, Assignments: t.Assignments}
+			piece := &ebbv1.TallyPiece{Hour: hour, Index: uint32(index), Data: t.piece(index), Size: t.Size, Checksum: t.Checksum, Facts: t.Facts}
 			err = send(&ebbv1.ScanPart{Part: &ebbv1.ScanPart_Tally{Tally: piece}})
 		}
 		if err != nil {

@@ -18,7 +18,7 @@ import (
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
-var tallySeeds = flag.Int("tally-seeds", 4, "how many histories TestTalliesSayWhatAScanDoes tries")
+var tallySeeds = flag.Int("tally-seeds", 4, "how many histories the comparisons of tallies with scans try")
 
 const (
 	zero    = ebbv1.MissingOutcome_MISSING_OUTCOME_ZERO
@@ -63,7 +63,7 @@ func history(random *rand.Rand, start int64, requests int) (records []uplift.Rec
 		}
 		for _, name := range []string{"", "complaints"} {
 			if delay := []float64{0, 5, 5, 100, 9000}[random.IntN(5)] * random.Float64(); random.IntN(5) < 2 {
-				all = append(all, arrival{at + delay, uplift.Record{Assignment: a, Name: name, HasOutcome: true, Outcome: gain + a.Level + random.NormFloat64()}})
+				all = append(all, arrival{at + delay, uplift.Record{Assignment: a, First: name != "", Name: name, HasOutcome: true, Outcome: gain + a.Level + random.NormFloat64()}})
 			}
 		}
 	}
@@ -79,11 +79,18 @@ func (b bare) add(records []uplift.Record) {
 	for i := range records {
 		rows.Add(&records[i])
 	}
+	if rows.Extended() {
+		b.apply(commandUpgrade.with(0, nil))
+	}
 	b.apply(rows.AppendTo(commandRestore.with(0, nil)))
 }
 
-func (b bare) scan(t *testing.T) (records []uplift.Record) {
-	s := scanner{db: b.db, store: must(loadStore(b.db, b.layout)), request: &ebbv1.ScanRequest{}, send: func(part *ebbv1.ScanPart) error {
+func (b bare) scan(t *testing.T) []uplift.Record {
+	return b.read(t, &ebbv1.ScanRequest{}, b.store.meta.Counts.Rows)
+}
+
+func (b bare) read(t *testing.T, request *ebbv1.ScanRequest, counted int64) (records []uplift.Record) {
+	s := scanner{db: b.db, store: must(loadStore(b.db, b.layout)), request: request, send: func(part *ebbv1.ScanPart) error {
 		var rows block.Block
 		if part.GetBlock() != nil {
 			must(0, rows.Decode(part.GetBlock()))
@@ -93,7 +100,7 @@ func (b bare) scan(t *testing.T) (records []uplift.Record) {
 			return nil
 		})
 	}}
-	if must(0, s.run(t.Context())); int64(len(records)) != s.store.meta.Counts.Rows {
+	if must(0, s.run(t.Context())); int64(len(records)) != counted {
 		t.Fatalf("a scan has %d rows, and the ledger counts %+v", len(records), s.store.meta.Counts)
 	}
 	return records
@@ -119,7 +126,7 @@ func byScan(records []uplift.Record, name string, missing ebbv1.MissingOutcome, 
 	tally.Levels = uplift.Levels{}
 	anyTime := since
 	for i, r := range records {
-		if _ = tally.Levels.Learn(&records[i]); within(r) && r.First && r.Noticed() {
+		if _ = tally.Levels.Learn(&records[i]); within(r) && r.First && r.Noticed(false) {
 			anyTime = r.Issued
 		}
 	}

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -138,19 +139,22 @@ func (s *store) dropAnsweredNotices(db pebble.Reader, b *block.Block) (err error
 // restoreNotices puts every answered notice just before its outcome, wherever it was. A reader that does so
 // for all blocks sees each notice once, whichever of them are thinned.
 func (s *store) restoreNotices(db pebble.Reader, b *block.Block) error {
-	err := s.dropAnsweredNotices(db, b)
-	addNotices(b)
-	return err
+	return errors.Join(s.dropAnsweredNotices(db, b), s.addNotices(db, b))
 }
 
-// addNotices puts one before each outcome that had one.
-func addNotices(b *block.Block) {
+// addNotices puts one before each outcome that had one. It keeps all of the rows even if it fails.
+func (s *store) addNotices(db pebble.Reader, b *block.Block) (failed error) {
 	rows := make([]block.Row, 0, 2*len(b.Rows))
 	for _, row := range b.Rows {
 		if !row.First() && !row.Named() {
-			rows = append(rows, row.Notice())
+			byName, err := s.seen.knownByName(db, row.ID)
+			if failed = cmp.Or(failed, err); !byName {
+				rows = append(rows, row.Notice())
+			}
 		}
 		rows = append(rows, row)
 	}
 	b.Rows, b.Dropped = rows, nil
+	s.trim()
+	return failed
 }

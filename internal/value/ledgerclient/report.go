@@ -25,7 +25,7 @@ type Report struct {
 	// Remnants says that some of the records are from before that time.
 	Remnants bool `json:"remnants"`
 	// KeptHours have only their tallies left. SplitHours are such hours that the period has only a part of, and so leaves out.
-	// RivalHours have both a kept tally and other records, and count by the larger.
+	// RivalHours have both a kept tally and other records, and count by the larger. A part of one counts by its records.
 	KeptHours  int `json:"kept_hours"`
 	SplitHours int `json:"split_hours"`
 	RivalHours int `json:"rival_hours"`
@@ -72,7 +72,7 @@ func (c *Client) Report(ctx context.Context, q Query, missing Missing) (*Report,
 	return scanned, err
 }
 
-// ScanReport makes a report from the records. It reads them twice if the version that served a plan has changed.
+// ScanReport makes a report from the records. It reads them twice if [uplift.Tally.Split] asks for that.
 func (c *Client) ScanReport(ctx context.Context, q Query, missing Missing) (*Report, error) {
 	report, names := &Report{Scanned: true}, map[string]bool{}
 	var all, unfinished []*uplift.Tally

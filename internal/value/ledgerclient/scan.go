@@ -194,8 +194,8 @@ func walk(next func() (*ebbv1.ScanPart, error), progress func(done, total uint64
 }
 
 // TallyChecksum returns the checksum of a tally before any of its data, which UpdateChecksum adds.
-func TallyChecksum(hour int64, assignments uint64) uint64 {
-	return UpdateChecksum(0, binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(hour)), assignments))
+func TallyChecksum(hour int64, facts uint64) uint64 {
+	return UpdateChecksum(0, binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(hour)), facts))
 }
 
 // UpdateChecksum adds data to a CRC-64.
@@ -208,7 +208,7 @@ type tallyCheck struct{ pieces, size, checksum uint64 }
 
 func (c *tallyCheck) take(p *ebbv1.TallyPiece) (sound bool) {
 	if p.GetIndex() == 0 {
-		c.size, c.checksum = 0, TallyChecksum(p.GetHour(), p.GetAssignments())
+		c.size, c.checksum = 0, TallyChecksum(p.GetHour(), p.GetFacts())
 	}
 	c.pieces, c.size, c.checksum = c.pieces+1, c.size+uint64(len(p.GetData())), UpdateChecksum(c.checksum, p.GetData())
 	return (c.size >= p.GetSize()) == (c.checksum == p.GetChecksum()) && c.size <= p.GetSize()

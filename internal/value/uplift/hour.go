@@ -56,7 +56,7 @@ func (h *Hour) part(p part) *Tally {
 	return t
 }
 
-// Add counts a record. fair is the verdict of [FairIDs], or true if the record is [Record.Noticed].
+// Add counts a record. fair is the verdict of [FairIDs], or true if its request's notice has come.
 func (h *Hour) Add(r *Record, fair bool) {
 	half := *r
 	if r.First {

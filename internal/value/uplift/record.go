@@ -25,7 +25,7 @@ type Record struct {
 	First      bool
 	HasOutcome bool
 	Outcome    float64
-	// Name is the outcome's. A record that has one is never First.
+	// Name is the outcome's. For an [Estimator], a record that has one is never First.
 	Name string
 
 	// thinned is the share of such records that a second choice took away.
@@ -47,8 +47,9 @@ func (r *Record) refused() (first Record, ok bool) {
 	return first, true
 }
 
-// Noticed reports whether the record shows by itself that its request's notice reached the ledger.
-func (r *Record) Noticed() bool { return r.Name == "" && r.First != r.HasOutcome }
+// Noticed reports whether the record shows that its request's notice reached the ledger, given whether
+// the request's first news was a named outcome.
+func (r *Record) Noticed(byName bool) bool { return !byName && r.Name == "" && r.First != r.HasOutcome }
 
 // A Cell is what uplift is estimated for.
 type Cell struct{ Segment, Plan, Version string }

@@ -137,14 +137,16 @@ func (o rollout) spans() []servingSpan {
 }
 
 // Split returns an empty Tally that keeps apart the times in which different versions served a
-// plan, to be given the same records. It returns nil if there were no such times.
+// plan, to be given the same records. It also knows in advance whose notices arrive.
+// Split returns nil if there were no such times, and t has judged no record early.
 func (t *Tally) Split() *Tally {
 	t.notices.settleAll(t.count)
 	next := NewTally(t.missingIsZero)
 	next.MissingAtRandom, next.Name, next.Levels, next.spans = t.MissingAtRandom, t.Name, t.Levels, t.rollouts.spans()
-	if len(next.spans) == 0 {
+	if len(next.spans) == 0 && !t.notices.hasty {
 		return nil
 	}
+	next.notices.blocks, next.notices.whole = t.notices.blocks, t.notices.whole
 	return next
 }
 

@@ -90,7 +90,7 @@ func (t *Tally) Merged() bool { return t.merged }
 // Add counts a record. It fails only if there are very many versions.
 func (t *Tally) Add(r *Record) error {
 	switch {
-	case r.Name != "" && r.Name != t.Name:
+	case r.Name != "" && r.Name != t.Name && !r.First:
 	case t.missingIsZero:
 		t.notices.add(r, t.count)
 	default:

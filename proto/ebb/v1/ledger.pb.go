@@ -1326,9 +1326,10 @@ type TallyPiece struct {
 	Index uint32 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	Data  []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
 	// These describe the whole tally.
-	Size          uint64 `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`
-	Checksum      uint64 `protobuf:"fixed64,5,opt,name=checksum,proto3" json:"checksum,omitempty"`
-	Assignments   uint64 `protobuf:"varint,6,opt,name=assignments,proto3" json:"assignments,omitempty"`
+	Size     uint64 `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`
+	Checksum uint64 `protobuf:"fixed64,5,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	// Its assignments plus its outcomes. Of two tallies of an hour, the one with more is kept.
+	Facts         uint64 `protobuf:"varint,6,opt,name=facts,proto3" json:"facts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1398,9 +1399,9 @@ func (x *TallyPiece) GetChecksum() uint64 {
 	return 0
 }
 
-func (x *TallyPiece) GetAssignments() uint64 {
+func (x *TallyPiece) GetFacts() uint64 {
 	if x != nil {
-		return x.Assignments
+		return x.Facts
 	}
 	return 0
 }
@@ -2351,15 +2352,15 @@ const file_ebb_v1_ledger_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x0e2\x16.ebb.v1.MissingOutcomeR\x05value:\x028\x01J\x04\b\x04\x10\x05\"F\n" +
 	"\x0fValueReportPart\x12\x1b\n" +
 	"\trows_read\x18\x01 \x01(\x04R\browsRead\x12\x16\n" +
-	"\x06report\x18\x02 \x01(\fR\x06report\"\x9c\x01\n" +
+	"\x06report\x18\x02 \x01(\fR\x06report\"\x90\x01\n" +
 	"\n" +
 	"TallyPiece\x12\x12\n" +
 	"\x04hour\x18\x01 \x01(\x03R\x04hour\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x12\n" +
 	"\x04size\x18\x04 \x01(\x04R\x04size\x12\x1a\n" +
-	"\bchecksum\x18\x05 \x01(\x06R\bchecksum\x12 \n" +
-	"\vassignments\x18\x06 \x01(\x04R\vassignments\"\xe0\x01\n" +
+	"\bchecksum\x18\x05 \x01(\x06R\bchecksum\x12\x14\n" +
+	"\x05facts\x18\x06 \x01(\x04R\x05facts\"\xe0\x01\n" +
 	"\bScanPart\x12(\n" +
 	"\x04head\x18\x01 \x01(\v2\x12.ebb.v1.LedgerInfoH\x00R\x04head\x12\x16\n" +
 	"\x05block\x18\x02 \x01(\fH\x00R\x05block\x12#\n" +

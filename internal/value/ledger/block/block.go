@@ -216,7 +216,7 @@ func (b *Block) Each(visit func(*uplift.Record) error) error {
 	return nil
 }
 
-// Sort orders rows by ID, which is what makes a block small. A notice stays before its outcome.
+// Sort orders rows by ID, which is what makes a block small. An assignment's first row stays before its others.
 //
 // A comparison sort of whole rows would hold up the ledger's log for tens of milliseconds, so rows
 // are first dealt into piles by the top bits of their source, which are random.
@@ -240,7 +240,7 @@ func (b *Block) Sort() {
 	for _, to := range next[:1<<pileBits] {
 		slices.SortFunc(sorted[from:to], func(x, y Row) int {
 			return cmp.Or(cmp.Compare(x.ID.Source, y.ID.Source), cmp.Compare(x.ID.Seq, y.ID.Seq),
-				cmp.Compare(x.flags&flagOutcome, y.flags&flagOutcome), cmp.Compare(x.name, y.name))
+				cmp.Compare(x.flags&flagOutcome, y.flags&flagOutcome), cmp.Compare(y.flags&flagFirst, x.flags&flagFirst), cmp.Compare(x.name, y.name))
 		})
 		from = to
 	}
