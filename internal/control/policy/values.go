@@ -27,11 +27,14 @@ func keyFor(segment, plan, version string) valueKey {
 	return valueKey{spelling.Key(segment), spelling.Key(plan), version}
 }
 
-func keyOf(m interface {
+// A keyed is a message about one version of a plan in one segment.
+type keyed interface {
 	GetSegment() string
 	GetPlan() string
 	GetVersion() string
-}) valueKey {
+}
+
+func keyOf(m keyed) valueKey {
 	return keyFor(m.GetSegment(), m.GetPlan(), m.GetVersion())
 }
 

@@ -5,8 +5,6 @@ import (
 	"maps"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/lanternfeed/ebb/internal/base/spelling"
 	"github.com/lanternfeed/ebb/internal/ops/config"
 	"github.com/lanternfeed/ebb/internal/value/uplift"
@@ -20,22 +18,21 @@ type withdrawals map[valueKey]*pb.SavedWithdrawal
 // enter takes an estimate that shows harm, and reports whether it withdrew a plan.
 func (w withdrawals) enter(e *pb.Estimate, provisional bool) (withdrew bool) {
 	was := w[keyOf(e)]
-	if was != nil && (!was.Provisional || provisional) {
+	if was != nil && !was.OnlyGuardrails && (!was.Provisional || provisional) {
 		return false
 	}
-	w[keyOf(e)] = &pb.SavedWithdrawal{Segment: e.Segment, Plan: e.Plan, Version: e.Version, Provisional: provisional}
+	w[keyOf(e)] = &pb.SavedWithdrawal{Segment: e.Segment, Plan: e.Plan, Version: e.Version, Provisional: provisional, Guardrails: was.GetGuardrails()}
 	return was == nil
 }
 
 // review ends a withdrawal if the plan is shown to help, or if the harm was never seen but through
 // outcomes that have turned out to be lopsided.
 func (w withdrawals) review(e *pb.Estimate, bias pb.Bias) {
-	if w[keyOf(e)].GetGuardrail() != "" { // No gain outweighs that.
-		return
-	}
+	was := w[keyOf(e)]
 	helps := bias == pb.Bias_BIAS_NONE && e.Low > 0 && !e.Unproven || e.HelpsAnyway
-	if helps || bias == pb.Bias_BIAS_UNEVEN && w[keyOf(e)].GetProvisional() {
+	if helps || bias == pb.Bias_BIAS_UNEVEN && was.GetProvisional() {
 		delete(w, keyOf(e))
+		w.setGuardrails(e, was.GetGuardrails()) // No gain outweighs those.
 	}
 }
 
@@ -99,12 +96,12 @@ func (b *Brain) handDownWithdrawals() {
 			continue
 		}
 		for _, p := range b.plans {
-			if shared := w[keyFor("", p.Name, p.Version)]; shared.GetGuardrail() != "" {
-				own := proto.CloneOf(shared)
-				own.Segment = name
-				w[keyOf(own)] = own
-			} else if shared != nil {
-				w.enter(&pb.Estimate{Segment: name, Plan: p.Name, Version: p.Version}, shared.Provisional)
+			shared, own := w[keyFor("", p.Name, p.Version)], &pb.Estimate{Segment: name, Plan: p.Name, Version: p.Version}
+			if shared != nil && !shared.OnlyGuardrails {
+				w.enter(own, shared.Provisional)
+			}
+			for _, g := range shared.GetGuardrails() {
+				w.breakGuardrail(own, g)
 			}
 		}
 	}

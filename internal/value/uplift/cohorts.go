@@ -22,7 +22,9 @@ const (
 
 // cohorts files a cell's outcomes with the requests that they answer, however late they come.
 type cohorts struct {
-	List []cohort // Oldest first, and merged as they age.
+	List  []cohort // Oldest first, and merged as they age.
+	Seen  extremes // Of zero and all the outcomes.
+	Usual outcomeRate
 }
 
 // A cohort is the requests whose tokens are dated From to To, and were first heard of from Opened to Closed.
@@ -72,7 +74,7 @@ func (c *cohorts) clone() cohorts {
 	for i := range list {
 		list[i].Arrived = slices.Clone(list[i].Arrived)
 	}
-	return cohorts{list}
+	return cohorts{list, c.Seen, c.Usual}
 }
 
 // add takes a randomized record, and the outcome that baseline predicts for it.
@@ -83,6 +85,7 @@ func (c *cohorts) add(now time.Duration, r *Record, predicted float64, missingIs
 	if own == nil && !r.First && !ahead {
 		return
 	} else if own == nil {
+		c.Usual.learn(now, c.List)
 		c.age(now)
 		c.List = append(c.List, cohort{From: r.Issued, To: r.Issued, Opened: now, Closed: now})
 		own = &c.List[len(c.List)-1]
@@ -102,6 +105,7 @@ func (c *cohorts) add(now time.Duration, r *Record, predicted float64, missingIs
 		var a amounts
 		a[int(indicator(r.Treated)+untreatedLoss*indicator(gain < 0))] = math.Abs(z * gain)
 		own.file(class, a)
+		c.Seen = c.Seen.with(r.Outcome)
 		own.Outcomes += int(indicator(gain != 0))
 	}
 }

@@ -179,7 +179,7 @@ func (e *Estimator) Estimates() *ebbv1.Estimates {
 		// A caller's segment may be any bytes. Protobuf would refuse the whole message for one that is not text.
 		if estimate := estimate(w.Name, readings[i]); estimate != nil && utf8.ValidString(cell.Segment) {
 			c := e.curveOf(cell)
-			v := w.Cohorts.judge(e.now, readings[i].since.From, w.outcomes(c.OutcomeSpan.usual()), segments[cell.plan()])
+			v := w.Cohorts.judge(e.now, readings[i].since.From, w.outcomes(c.OutcomeSpan.usual()), segments[cell.plan()], anyHarm)
 			estimate.HarmUnproven = !v.proven
 			estimate.Premature = !v.loses && (estimate.Uplift < 0 && !v.settled || estimate.High < 0)
 			if !e.missingIsZero {

@@ -22,6 +22,8 @@ type score struct {
 	Reach  float64 // Σ z over the replies that were delivered.
 	// Shown is weighted by z², and Expected by the mean of z² over the coin.
 	Shown, Expected squares
+	Assigned        tilt
+	Controls        controls
 }
 
 // squares are the weighted sums of a least-squares fit of the outcome Y to the level L.
@@ -44,6 +46,12 @@ func (s *score) add(r *Record, counts bool) {
 	s.Reach += z * n * indicator(r.Delivered)
 	s.Shown.add(z*z, own)
 	s.Expected.add(2*zz-z*z, own)
+	if r.First {
+		s.Assigned = s.Assigned.plus(tilt{z, zz})
+	}
+	if !r.Treated {
+		s.Controls = s.Controls.plus(controls{indicator(r.First), indicator(y != 0)})
+	}
 }
 
 func (s *score) join(t *score) {
@@ -51,15 +59,21 @@ func (s *score) join(t *score) {
 	s.Reach += t.Reach
 	s.Shown.add(1, t.Shown)
 	s.Expected.add(1, t.Expected)
+	s.Assigned, s.Controls = s.Assigned.plus(t.Assigned), s.Controls.plus(t.Controls)
 }
 
-// sigmas is the effect in standard errors. With a third of the shown variance and two thirds of the
-// expected, its tail is no heavier than a normal one's, however skewed the outcomes (Delyon, 2009).
 func (s *score) sigmas() float64 {
+	effect, variance := s.effect()
+	return effect / math.Sqrt(variance)
+}
+
+// effect is Σ z times the outcomes' distance from their line. With a third of the shown variance and two thirds of the
+// expected, its tail is no heavier than a normal one's, however skewed the outcomes (Delyon, 2009).
+func (s *score) effect() (effect, variance float64) {
 	e := &s.Expected
 	a, b := fitLine(e.N, e.L, e.LL, e.Y, e.LY)
 	shown, rounding := s.Shown.about(a, b), 1e-12*e.YY
-	return s.Effect.dot(vector{1, -a, -b}) / math.Sqrt(max(shown, (shown+2*e.about(a, b))/3, rounding))
+	return s.Effect.dot(vector{1, -a, -b}), max(shown, (shown+2*e.about(a, b))/3, rounding)
 }
 
 // harmSigmas is the loss that counts as proof, in a window of a plan that is measured in so many
@@ -77,30 +91,40 @@ type verdict struct {
 	settled bool // It is known how late outcomes come.
 	loses   bool // The recent requests show some loss, once outcomes on their way are allowed for.
 	proven  bool
+	from    time.Duration // When the shortest window that proves it began.
 }
+
+// A measure says by how many standard errors a window shows a gain, and whether it shows that any earlier harm has ended.
+type measure func(score) (sigmas float64, ended bool)
+
+func anyHarm(s score) (sigmas float64, ended bool) { return s.sigmas(), false }
 
 // A trial is a window of cohorts that grows into the past.
 type trial struct {
 	score
-	end    time.Duration
-	proven bool
+	measure       measure
+	from, end     time.Duration
+	proven, ended bool
 }
 
-// extend adds an older cohort, unless the window would then be longer than longest.
+// extend adds an older cohort, unless the trial is decided or the window would be longer than longest.
 func (t *trial) extend(c *cohort, longest time.Duration, whole bool, segments int) {
-	if t.end-c.Closed <= longest {
+	if t.end-c.Closed <= longest && !t.proven && !t.ended {
 		t.end = max(t.end, c.Closed)
 		t.join(&c.Score)
-		t.proven = t.proven || t.sigmas() < -harmSigmas(t.end-c.Opened, whole, segments)
+		sigmas, ended := t.measure(t.score)
+		if t.ended = ended; sigmas < -harmSigmas(t.end-c.Opened, whole, segments) {
+			t.proven, t.from = true, c.Opened
+		}
 	}
 }
 
 // judge tries every window that is no longer than the time since recent, the last change, and ends with
 // the latest ripe cohort. It also tries those that end with a younger one, if the harm there is more than
 // its late outcomes could undo. It leaves out times whose outcomes were far beyond usual.
-func (c *cohorts) judge(now, recent time.Duration, usual extremes, segments int) verdict {
+func (c *cohorts) judge(now, recent time.Duration, usual extremes, segments int, by measure) verdict {
 	arrivals, wild := c.arrivals(now), usual.size()+spanSlack*usual.width()
-	var ripe, early trial
+	ripe, early := trial{measure: by}, trial{measure: by}
 	var latest score
 	for i := len(c.List) - 1; i >= 0 && arrivals.share != nil; i-- {
 		own := c.List[i]
@@ -127,5 +151,5 @@ func (c *cohorts) judge(now, recent time.Duration, usual extremes, segments int)
 			latest.join(&best.Score)
 		}
 	}
-	return verdict{settled: arrivals.settled, loses: latest.sigmas() < 0, proven: ripe.proven || early.proven}
+	return verdict{settled: arrivals.settled, loses: latest.sigmas() < 0, proven: ripe.proven || early.proven, from: max(ripe.from, early.from)}
 }

@@ -2,6 +2,7 @@ package uplift
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -57,11 +58,41 @@ func (r *reading) despite(usual extremes, baseline float64) extremes {
 		return extremes{math.Inf(-1), math.Inf(1)}
 	}
 	reach, luck := e.Reach[1][1], z95*math.Sqrt(e.Weight)
-	treatedLack, othersLack := max(luck-e.Tilt, 0), max(luck+e.Tilt, 0)
-	below, above := max(baseline-usual.Low, 0), max(usual.High-baseline, 0)
+	sway := usual.sway(baseline, max(luck-e.Tilt, 0), max(luck+e.Tilt, 0))
 	margin := z95 * math.Sqrt(e.noise()[1][1])
-	return extremes{
-		(e.Effect[1] - margin - max(treatedLack*below, othersLack*above)) / reach,
-		(e.Effect[1] + margin + max(treatedLack*above, othersLack*below)) / reach,
+	return extremes{(e.Effect[1] - margin + sway.Low) / reach, (e.Effect[1] + margin + sway.High) / reach}
+}
+
+// sway is how far an effect could move down and up, if the outcomes that either arm lacks lie in e.
+func (e extremes) sway(baseline, treatedLack, othersLack float64) extremes {
+	below, above := max(baseline-e.Low, 0), max(e.High-baseline, 0)
+	return extremes{-max(treatedLack*below, othersLack*above), max(treatedLack*above, othersLack*below)}
+}
+
+// gaps is for a score that leaves out the requests with no outcome.
+func (s *score) gaps() *gaps {
+	return &gaps{Assigned: s.Assigned, Answered: tilt{s.Effect[1], (s.Shown.N + s.Expected.N) / 2}, Heaviest: s.heaviest()}
+}
+
+// heaviest is about the largest z. It is one, unless requests are sampled.
+func (s *score) heaviest() float64 { return 2 * s.Assigned.Variance / s.Weight }
+
+func (s *score) mean() float64 { return s.Expected.Y / s.Expected.N }
+
+// sway takes the outcomes that one arm lacks to be in a range or zero, and chance to hide luck standard errors of them.
+func (s *score) sway(lacking extremes, luck float64) extremes {
+	lean, variance := s.gaps().lean()
+	luck *= math.Sqrt(variance)
+	return lacking.with(0).sway(s.mean(), max(luck+lean, 0), max(luck-lean, 0))
+}
+
+// uneven reports whether the arms have differed since some time. A long even past does not hide that.
+func (c *cohorts) uneven() bool {
+	var since score
+	for i := range slices.Backward(c.List) {
+		if since.join(&c.List[i].Score); since.gaps().beyond(windowUnevenSigmas) {
+			return true
+		}
 	}
+	return false
 }

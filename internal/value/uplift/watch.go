@@ -32,6 +32,8 @@ type gaps struct {
 // A tilt is a sum of requests' z, and its variance.
 type tilt struct{ Sum, Variance float64 }
 
+func (t tilt) plus(u tilt) tilt { return tilt{t.Sum + u.Sum, t.Variance + u.Variance} }
+
 // noticeLag is how many seconds a notice may be behind the latest.
 const noticeLag = 5
 
@@ -55,10 +57,10 @@ func (g *gaps) add(now time.Duration, r *Record, latest int64) {
 	g.Heaviest = max(g.Heaviest, math.Abs(z))
 	if r.First {
 		g.Treated, g.Counted = g.Treated+max(z, 0), now
-		g.Assigned = tilt{g.Assigned.Sum + z, g.Assigned.Variance + zz}
+		g.Assigned = g.Assigned.plus(tilt{z, zz})
 	}
 	if r.HasOutcome {
-		g.Answered = tilt{g.Answered.Sum + z, g.Answered.Variance + zz}
+		g.Answered = g.Answered.plus(tilt{z, zz})
 	}
 }
 

@@ -2467,11 +2467,8 @@ type SavedWithdrawal struct {
 	Plan    string                 `protobuf:"bytes,2,opt,name=plan,proto3" json:"plan,omitempty"`
 	Version string                 `protobuf:"bytes,3,opt,name=version,proto3" json:"version,omitempty"`
 	// Every estimate that showed the harm was suspect.
-	Provisional bool `protobuf:"varint,4,opt,name=provisional,proto3" json:"provisional,omitempty"`
-	// If the harm was to a guardrail: its outcome, and the loss that was then tolerated.
-	Guardrail     string             `protobuf:"bytes,10,opt,name=guardrail,proto3" json:"guardrail,omitempty"`
-	ToleratedLoss float64            `protobuf:"fixed64,11,opt,name=tolerated_loss,json=toleratedLoss,proto3" json:"tolerated_loss,omitempty"`
-	Guardrails    []*BrokenGuardrail `protobuf:"bytes,12,rep,name=guardrails,proto3" json:"guardrails,omitempty"`
+	Provisional bool               `protobuf:"varint,4,opt,name=provisional,proto3" json:"provisional,omitempty"`
+	Guardrails  []*BrokenGuardrail `protobuf:"bytes,12,rep,name=guardrails,proto3" json:"guardrails,omitempty"`
 	// The outcome that ranks the plan gives no reason to withdraw it.
 	OnlyGuardrails bool `protobuf:"varint,13,opt,name=only_guardrails,json=onlyGuardrails,proto3" json:"only_guardrails,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -2534,20 +2531,6 @@ func (x *SavedWithdrawal) GetProvisional() bool {
 		return x.Provisional
 	}
 	return false
-}
-
-func (x *SavedWithdrawal) GetGuardrail() string {
-	if x != nil {
-		return x.Guardrail
-	}
-	return ""
-}
-
-func (x *SavedWithdrawal) GetToleratedLoss() float64 {
-	if x != nil {
-		return x.ToleratedLoss
-	}
-	return 0
 }
 
 func (x *SavedWithdrawal) GetGuardrails() []*BrokenGuardrail {
@@ -2867,19 +2850,17 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\x05bound\x18\x13 \x01(\x01R\x05boundB\x13\n" +
 	"\x11_enhanced_repliesB\x14\n" +
 	"\x12_harmless_attemptsB\x10\n" +
-	"\x0e_harmless_runsJ\x04\b\x12\x10\x13\"\xa2\x02\n" +
+	"\x0e_harmless_runsJ\x04\b\x12\x10\x13\"\xe9\x01\n" +
 	"\x0fSavedWithdrawal\x12\x18\n" +
 	"\asegment\x18\x01 \x01(\tR\asegment\x12\x12\n" +
 	"\x04plan\x18\x02 \x01(\tR\x04plan\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\tR\aversion\x12 \n" +
-	"\vprovisional\x18\x04 \x01(\bR\vprovisional\x12\x1c\n" +
-	"\tguardrail\x18\n" +
-	" \x01(\tR\tguardrail\x12%\n" +
-	"\x0etolerated_loss\x18\v \x01(\x01R\rtoleratedLoss\x127\n" +
+	"\vprovisional\x18\x04 \x01(\bR\vprovisional\x127\n" +
 	"\n" +
 	"guardrails\x18\f \x03(\v2\x17.ebb.v1.BrokenGuardrailR\n" +
 	"guardrails\x12'\n" +
-	"\x0fonly_guardrails\x18\r \x01(\bR\x0eonlyGuardrails\"\x93\x01\n" +
+	"\x0fonly_guardrails\x18\r \x01(\bR\x0eonlyGuardrailsJ\x04\b\n" +
+	"\x10\vJ\x04\b\v\x10\f\"\x93\x01\n" +
 	"\x0fBrokenGuardrail\x12\x18\n" +
 	"\aoutcome\x18\x01 \x01(\tR\aoutcome\x12%\n" +
 	"\x0etolerated_loss\x18\x02 \x01(\x01R\rtoleratedLoss\x12 \n" +
