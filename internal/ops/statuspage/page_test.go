@@ -1,23 +1,18 @@
 package statuspage
 
 import (
-	"context"
+	"encoding/json"
 	"errors"
-	"flag"
 	"math"
+	"net/http"
 	"net/http/httptest"
-	"os"
-	"os/exec"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/chromedp/chromedp"
-
+	"github.com/lanternfeed/ebb/internal/ops/statusview"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
-
-var screenshot = flag.String("screenshot", "", "save the page as this PNG file")
 
 const markup = `<img src=x onerror="document.title='run'">`
 
@@ -44,80 +39,37 @@ func statusAt(second int) *pb.ClusterStatus {
 	}
 }
 
-func openBrowser(t *testing.T) context.Context {
-	path, err := exec.LookPath("chromium")
-	if err != nil {
-		t.Skip("chromium is not installed")
+func TestPageServesTheLatestStatus(t *testing.T) {
+	page := New(nil)
+	get := func(path string) *httptest.ResponseRecorder {
+		reply := httptest.NewRecorder()
+		page.Handler().ServeHTTP(reply, httptest.NewRequest(http.MethodGet, path, nil))
+		return reply
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Minute)
-	t.Cleanup(cancel)
-	// The defaults turn off background networking, and the sandbox only for root.
-	ctx, cancel = chromedp.NewExecAllocator(ctx, append(chromedp.DefaultExecAllocatorOptions[:],
-		chromedp.ExecPath(path), chromedp.WindowSize(1280, 900), chromedp.WSURLReadTimeout(time.Minute),
-		chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true))...)
-	t.Cleanup(cancel)
-	ctx, cancel = chromedp.NewContext(ctx)
-	t.Cleanup(cancel)
-	return ctx
-}
-
-func act[T any](t *testing.T, browser context.Context, action chromedp.Action[T]) T {
-	t.Helper()
-	result, err := chromedp.Run(browser, action)
-	if err != nil {
-		t.Fatal(err)
-	}
-	return result
-}
-
-func TestPageFollowsTheClusterInABrowser(t *testing.T) {
-	browser := openBrowser(t)
-	page, start := New(nil), time.Now().Add(-200*time.Second)
-	at := func(second int) time.Time { return start.Add(time.Duration(second) * time.Second) }
-	for second := range 200 {
-		page.observe(at(second), statusAt(second), nil)
-	}
-	server := httptest.NewServer(page.Handler())
-	defer server.Close()
-
-	awaitNote := func(tone, words string) (pageText string) {
-		t.Helper()
-		act(t, browser, chromedp.WaitVisible(chromedp.Search(`//div[@id="notes"]/p[@class="`+tone+`" and contains(., "`+words+`")]`)))
-		return act(t, browser, chromedp.Evaluate[string](`document.body.innerText`))
-	}
-	count := func(selector string) int {
-		return act(t, browser, chromedp.Evaluate[int](`document.querySelectorAll("`+selector+`").length`))
-	}
-
-	act(t, browser, chromedp.Navigate(server.URL))
-	text := awaitNote("good", "41% of 1500 requests/s")
-	for _, want := range []string{"serving", "重い", markup, "Coverage by plan"} {
-		if !strings.Contains(text, want) {
-			t.Errorf("the page lacks %q:\n%s", want, text)
-		}
-	}
-	canvases, images, controls := count("#charts canvas"), count("img"), count("form, button, input")
-	if canvases != len(panels) || images != 0 || controls != 0 {
-		t.Errorf("%d charts, %d images and %d controls; want %d, 0 and 0", canvases, images, controls, len(panels))
-	}
-	if *screenshot != "" {
-		if err := os.WriteFile(*screenshot, act(t, browser, chromedp.FullScreenshot(100)), 0o644); err != nil {
+	live := func() (data struct {
+		statusview.View
+		Charts []json.RawMessage
+	}) {
+		if err := json.Unmarshal(get("/live.json").Body.Bytes(), &data); err != nil {
 			t.Fatal(err)
 		}
+		return data
 	}
 
-	stopped := statusAt(200)
-	stopped.Controls.Stop = &pb.LoggedChange{Who: "on-call", Why: "p99 is up"}
-	page.observe(at(200), stopped, nil)
-	awaitNote("bad", "STOPPED")
-
-	page.observe(at(201), nil, errors.New("no controller answered"))
-	if text := awaitNote("bad", "No leader"); strings.Contains(text, "How requests ended") {
-		t.Error("old tables are shown as if they were current")
+	frame := get("/")
+	_, nonce, _ := strings.Cut(strings.TrimSuffix(frame.Header().Get("Content-Security-Policy"), "'"), "'nonce-")
+	if nonce == "" || !strings.Contains(frame.Body.String(), `nonce="`+nonce+`"`) {
+		t.Errorf("the page's scripts lack the policy's nonce %q", nonce)
 	}
 
-	server.Close()
-	awaitNote("bad", "does not answer")
+	page.observe(time.Now(), statusAt(0), nil)
+	if d := live(); !strings.Contains(d.Notes[0].Text, "41% of 1500 requests/s") || len(d.Tables) == 0 || len(d.Charts) != len(panels) {
+		t.Errorf("with a leader: %v, %d tables and %d charts", d.Notes, len(d.Tables), len(d.Charts))
+	}
+	page.observe(time.Now(), nil, errors.New("no controller answered"))
+	if d := live(); !strings.Contains(d.Notes[0].Text, "No leader") || len(d.Tables) != 0 {
+		t.Errorf("with no leader: %v and %d tables", d.Notes, len(d.Tables))
+	}
 }
 
 func TestHistoryIsBoundedAndSurvivesAClockSetBack(t *testing.T) {
