@@ -1,0 +1,12 @@
+package proxy
+
+import (
+	"testing"
+
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
+)
+
+func TestMain(m *testing.M) {
+	slowtest.Overlap()
+	m.Run()
+}
