@@ -19,6 +19,7 @@ Masking two more things would have fixed only those two. The front now has one r
 
 With no second try, a connection is borrowed only if the backend has no reason to be closing it. Its last answer was 2xx and ended at least 2 ms ago, and it is not near an idle timeout.
 A backend that closes without warning just as a request arrives now fails that request, as it does directly. The caller sees the same close, so its own retries apply.
+That was wrong for a caller that would have dialled, and [the rule for borrowing was replaced](front-borrows-only-at-the-callers-risk.md).
 
 ## Results
 

@@ -20,8 +20,8 @@ import (
 const (
 	// safeIdle is how near to the timeout that a backend states its connection is still used, and idleSlack how near to one that it may have.
 	safeIdle, idleSlack = 500 * time.Millisecond, 10 * time.Millisecond
-	// A close right behind an answer has arrived after settleTime, and one for a timeout is late by timerLag at most.
-	settleTime, timerLag = 2 * time.Millisecond, 50 * time.Millisecond
+	// A close right behind an answer has arrived after settleTime.
+	settleTime = 2 * time.Millisecond
 	// While dials fail and other connections work, a request tries again every redialPause, for redialFor at most.
 	redialPause, redialFor = 5 * time.Millisecond, 5 * time.Second
 	// stalledDial is the wait after which a caller's close means that it has left, and not that it has sent all.
@@ -41,6 +41,8 @@ type backends struct {
 	// oneShot is whether callers were last seen to close after one call, and not to make a second.
 	oneShot atomic.Bool
 	busy    atomic.Int64 // connections
+	// lastClose is the latest time at which the backend may have closed its idle connections. The first dial sets it.
+	lastClose atomic.Pointer[time.Time]
 
 	mu    sync.Mutex
 	idle  map[*http1]*backendConn
@@ -50,13 +52,22 @@ type backends struct {
 type backendConn struct {
 	*end
 	in *bufio.Reader
-	// answer is its last, which ended at used.
+	// answer is its last, which was for user and ended at used.
 	answer *http1Message
+	user   *http1
 	used   time.Time
 	// keeper is the caller that it was last kept for, and shared whether several have used it.
 	keeper *http1
 	shared bool
 }
+
+// wouldHaveKept reports whether a direct connection that had its last answer at a time would still be open.
+// The time is zero for a new connection. No idle timeout is taken to be under a second.
+func (b *backends) wouldHaveKept(answered time.Time) bool {
+	return time.Since(answered) < time.Second && answered.After(*b.lastClose.Load())
+}
+
+func (b *backends) noteClose() { b.lastClose.Store(new(time.Now())) }
 
 // mayTimeOut reports whether the backend may be closing the connection for being idle, where it would not yet be closing one
 // that has been idle as long as the caller's. That is shorter after a hold. A timeout that is not stated is taken to be whole seconds.
@@ -104,6 +115,9 @@ func (b *backends) put(caller *http1, conn *backendConn) {
 // so that those which a burst has added can reach the backend's idle timeout.
 func (b *backends) take(caller *http1, fits func(*backendConn) bool) *backendConn {
 	b.mu.Lock()
+	if own := b.idle[caller]; own == nil || own.shared {
+		b.checkOldest()
+	}
 	best := b.idle[caller]
 	if best == nil || !fits(best) {
 		best = nil
@@ -117,17 +131,42 @@ func (b *backends) take(caller *http1, fits func(*backendConn) bool) *backendCon
 		best.shared = best.shared || best.keeper != caller
 		delete(b.idle, best.keeper)
 	}
-	if b.mu.Unlock(); best != nil && best.closeIfSpent() {
+	if b.mu.Unlock(); best != nil && b.closeIfSpent(best) {
 		return b.take(caller, fits)
 	}
 	return best
+}
+
+// checkOldest notices that the backend has closed its idle connections, by the one that has been idle longest. It needs mu.
+func (b *backends) checkOldest() {
+	var oldest *backendConn
+	for _, conn := range b.idle {
+		if oldest == nil || conn.used.Before(oldest.used) {
+			oldest = conn
+		}
+	}
+	if oldest != nil && b.closeIfSpent(oldest) {
+		delete(b.idle, oldest.keeper)
+	}
+}
+
+// replace gives a new connection the place of the caller's idle one, or of one that it could have shared, so that it takes no further worker.
+func (b *backends) replace(caller *http1, conn *backendConn, canShare func(*backendConn) bool) {
+	if old := b.take(caller, func(c *backendConn) bool { return c.keeper == caller || canShare(c) }); old != nil {
+		conn.keeper, conn.shared = old.keeper, old.keeper != caller
+		old.release()
+	} else if b.busy.Load() == 0 { // There may have been no connection on which to see a close.
+		b.noteClose()
+	}
 }
 
 // drop closes the caller's idle connection, if it has one.
 func (b *backends) drop(caller *http1) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.idle[caller].release()
+	if conn := b.idle[caller]; conn != nil && !b.closeIfSpent(conn) {
+		conn.release()
+	}
 	delete(b.idle, caller)
 }
 
@@ -135,16 +174,17 @@ func (b *backends) drop(caller *http1) {
 func (b *backends) closeSpent() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	maps.DeleteFunc(b.idle, func(_ *http1, conn *backendConn) bool { return conn.closeIfSpent() })
+	maps.DeleteFunc(b.idle, func(_ *http1, conn *backendConn) bool { return b.closeIfSpent(conn) })
 	if b.sweep = nil; len(b.idle) > 0 {
 		b.sweep = time.AfterFunc(sweepEvery, b.closeSpent)
 	}
 }
 
 // closeIfSpent closes an idle connection on which anything has come, since that would pass for the next answer.
-func (c *backendConn) closeIfSpent() bool {
+func (b *backends) closeIfSpent(c *backendConn) bool {
 	spent := c.in.Buffered() > 0 || !conduit.IsSilent(c.Conn)
 	if spent {
+		b.noteClose()
 		c.release()
 	}
 	return spent

@@ -191,15 +191,43 @@ func numbering(t *testing.T, headers string) string {
 }
 
 func TestARequestWithSideEffectsTakesNoConnectionThatAnotherCallerHasUsed(t *testing.T) {
-	_, addr := startFront(t, numbering(t, ""), ebbtest.Baseline(t))
+	dialing, dials := make(chan struct{}, 9), make(chan struct{}, 1)
+	f, addr := startFront(t, numbering(t, ""), ebbtest.Baseline(t), func(f *Front) {
+		f.backends.connect = func(ctx context.Context, network, addr string) (net.Conn, error) {
+			dialing <- struct{}{}
+			<-dials
+			return f.Transport.DialBackend(ctx, network, addr)
+		}
+	})
 	first, second := caller(t, addr), caller(t, addr)
-	for range 2 {
-		first.send(plainGet).wantKept(t, "1")
-		second.send(order).wantKept(t, "2")
-	}
+	dials <- struct{}{}
+	first.send(plainGet).wantKept(t, "1")
+	<-dialing
+	second.send(order)
+	<-dialing
+	first.send(plainGet).wantKept(t, "1") // Its connection is freed while the second dials.
+	awaitSettled(t, f, 1)
+	close(dials)
+	second.wantKept(t, "2")
+	first.send(plainGet).wantKept(t, "1")
+	second.send(order).wantKept(t, "2")
+
+	awaitSettled(t, f, 2)
+	third := caller(t, addr)
+	third.send(plainGet).wantKept(t, "3") // It takes the place of the second's.
+	awaitSettled(t, f, 2)
+	second.send(order).wantKept(t, "4")
+	awaitSettled(t, f, 2)
+	third.send(plainGet).wantKept(t, "4")
+	awaitSettled(t, f, 2)
+	second.send(order).wantKept(t, "5")
+}
+
+// awaitSettled is awaitIdle, for connections that may be lent.
+func awaitSettled(t *testing.T, f *Front, idle int) {
+	t.Helper()
+	awaitIdle(t, f, idle)
 	time.Sleep(settleTime)
-	caller(t, addr).send(plainGet).wantKept(t, "2")
-	second.send(order).wantKept(t, "3")
 }
 
 func TestARequestWithSideEffectsHeedsTheBackendsKeepAliveTimeout(t *testing.T) {

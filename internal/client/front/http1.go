@@ -31,6 +31,8 @@ type http1 struct {
 	// answered is when the last request ended, and pipelined whether the next had begun before its answer.
 	answered  time.Time
 	pipelined bool
+	// lostBackend is whether the last request ended its backend connection.
+	lostBackend bool
 	// calledOnce is set while its only request is one on a route.
 	calledOnce bool
 	left       atomic.Bool

@@ -171,8 +171,10 @@ func (x *exchange) connect() (*backendConn, error) {
 	}
 	for began := time.Now(); ; {
 		conn, err := x.backends.dial(x.present)
+		if err == nil {
+			x.backends.replace(x.http1, conn, x.canShare)
+		}
 		if err == nil || x.present.Err() != nil {
-			x.backends.drop(x.http1)
 			return conn, err
 		}
 		othersWork := x.backends.busy.Load() > 0
@@ -185,17 +187,24 @@ func (x *exchange) connect() (*backendConn, error) {
 	}
 }
 
-// fits is false of a connection that the backend may be closing. That matters since no request is sent twice.
+// fits reports whether the request may go on a used connection. The backend may close one at any moment, and no request is
+// sent twice, so a request takes that risk only if it would directly. The caller then sees what it would have seen, and retries as it would have.
 func (x *exchange) fits(conn *backendConn) bool {
-	now, own := time.Now(), conn.keeper == x.http1
+	now := time.Now()
 	succeeded := conn.answer.status < http.StatusMultipleChoices // Some servers close after a refusal without saying so.
-	switch sideEffects := x.call == nil && x.request.method != http.MethodGet && x.request.method != http.MethodHead; {
-	case sideEffects:
-		return own && succeeded && !conn.shared && !conn.mayTimeOut(now, x.answered)
-	case own:
-		return (succeeded || !conn.shared) && !conn.mayTimeOut(now, x.answered)
+	if conn.keeper == x.http1 && !conn.shared {
+		return (succeeded || !x.hasSideEffects()) && !conn.mayTimeOut(now, x.answered)
 	}
-	return succeeded && now.Sub(conn.used) >= settleTime && !conn.mayTimeOut(now, conn.used.Add(timerLag))
+	return !x.lostBackend && x.backends.wouldHaveKept(x.answered) && succeeded && !conn.mayTimeOut(now, now) && x.canShare(conn)
+}
+
+// canShare reports whether the request may use or replace a connection that others use.
+func (x *exchange) canShare(conn *backendConn) bool {
+	return !x.hasSideEffects() && (conn.user == x.http1 || time.Since(conn.used) >= settleTime)
+}
+
+func (x *exchange) hasSideEffects() bool {
+	return x.call == nil && x.request.method != http.MethodGet && x.request.method != http.MethodHead
 }
 
 // giveBack waits for the upload, and parts with the backend's connection. ending is io.EOF after a whole answer.
@@ -210,11 +219,15 @@ func (x *exchange) giveBack(ending error) {
 	// An idle connection may occupy a worker, which a caller that dials for each call would have freed by now.
 	borrowed := backend.keeper != nil && backend.keeper != x.http1 && !x.request.isCoded()
 	unwanted := !borrowed && (x.request.last || x.requests == 1 && x.backends.oneShot.Load())
-	if !x.unwatch() || unwanted || x.sendErr != nil || !errors.Is(ending, io.EOF) || x.response.last || x.response.length == untilClose {
+	x.lostBackend = x.sendErr != nil || !errors.Is(ending, io.EOF) || x.response.last || x.response.length == untilClose
+	if x.lostBackend {
+		x.backends.noteClose()
+	}
+	if !x.unwatch() || unwanted || x.lostBackend {
 		backend.release()
 		return
 	}
-	backend.answer, backend.used = x.response, time.Now()
+	backend.answer, backend.user, backend.used = x.response, x.http1, time.Now()
 	_ = backend.SetWriteDeadline(time.Time{})
 	x.backends.put(x.http1, backend)
 }
