@@ -76,6 +76,26 @@ func TestGrossHarmStopsWithinASecondAndAnAcquittalRestoresAtOnce(t *testing.T) {
 	c.within("the share after it", c.run(30 * second)[""], 1, 1)
 }
 
+func TestOnlyASlowdownThatOutlastsAProbeAcquitsAPlan(t *testing.T) {
+	t.Parallel()
+	for _, harmless := range []bool{true, false} {
+		c, probed, acquitted := newCell(t, 1), false, false
+		c.run(30 * second)
+		c.slower = func(string) float64 { return either(harmless, 1.3, 1.3+c.share["deep"]) }
+		for range 10 * second / cellStep {
+			c.step()
+			probed = probed || c.share["deep"] == 0
+			acquitted = acquitted || probed && c.share["deep"] == 1 && c.cutOf("deep") == nil
+		}
+		if acquitted != harmless {
+			t.Errorf("harmless is %v, but acquitted is %v", harmless, acquitted)
+		}
+		if !harmless {
+			c.within("the harmful plan's share afterwards", c.run(10 * second)["deep"], 0, 0.25)
+		}
+	}
+}
+
 func TestANewVersionIsFreeOfACellsCut(t *testing.T) {
 	t.Parallel()
 	c := newCell(t, 1)
