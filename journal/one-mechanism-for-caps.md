@@ -37,6 +37,14 @@ And demand now counts in full as soon as it appears, and ends as soon as six dra
 **Wrong guesses.** At first a new leader never extended the short-lived quarter, so every election cost a quarter of a binding cap for 5.5 s. It may now do so for 700 ms past the quarter's end, and a leader frees the quarter only after a quorum round begun later than that.
 A quarter of exactly one draw fell short of that draw in its last digit, and admitted nothing.
 
+## An election during a shift
+
+The tests' floor, that 70% of a cap stays in force through a failover, was at first checked only for gates. On relays with changing demand it failed: a quarter was moving, and an election of 1.5 s took a quarter of the rest.
+Now what is moving comes out of the short-lived parts. A relay that is being cut keeps enough that lasts, and one that is being raised has less that is short-lived, by what it still lacks.
+
+In `TestAShiftBetweenRelaysIsQuickAndSurvivesTheLossOfEitherOrTheLeader`, the least that would outlast an election went from 0.56 of the cap to over 0.70. The shift takes the same 11 rounds.
+Smaller steps would have kept the floor too, but would make a shift about four times as long, so they were not built.
+
 ## Measured
 
 `go test ./cmd/ebb -run '^$' -bench Takeover -benchtime 1x` kills and pauses each of two real relays. Three runs of each, old and new side by side, on four shared cores:

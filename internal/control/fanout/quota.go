@@ -146,6 +146,13 @@ func (q *Quota) Report(r *ebbv1.StoreReport) {
 	q.stores = append(q.stores, r)
 }
 
+// Held returns the slices in force, which the caller must not change.
+func (q *Quota) Held(now mono.Time) map[string]float64 {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.lease.Held(now)
+}
+
 func (q *Quota) isStarved() bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()

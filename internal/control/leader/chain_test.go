@@ -7,19 +7,41 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/control/directory"
 	"github.com/lanternfeed/ebb/internal/control/lease"
 	"github.com/lanternfeed/ebb/internal/control/meter"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
-// seeds runs a test on fleets that have settled, each at another phase. In half of them
-// the gates hold slices and claim from the leader, and in half their relays renew them.
+// seeds runs a test on fleets that have settled, each at another phase. In one of each three the gates hold slices and
+// claim from the leader. In the others their relays renew them and hold the slices, with and without demand.
 func seeds(t *testing.T, n uint64, test func(f *fleet, fail func(format string, args ...any))) {
 	t.Parallel()
 	for seed := range n {
 		settled(t, seed, false, test)
 		settled(t, seed, true, test)
+		settled(t, seed, true, withDemand(test))
+	}
+}
+
+// withDemand first has each relay want about one and a half caps, by an amount that changes twice a second.
+func withDemand(test func(*fleet, func(string, ...any))) func(*fleet, func(string, ...any)) {
+	return func(f *fleet, fail func(string, ...any)) {
+		f.drawing = true
+		for _, r := range f.relays {
+			var plans float64
+			f.every(&r.process, 500*time.Millisecond, func() { plans = f.rnd.ExpFloat64() + f.rnd.ExpFloat64() + f.rnd.ExpFloat64() })
+			f.every(&r.process, 20*time.Millisecond, func() {
+				for range int(plans + f.rnd.Float64()) {
+					if f.admits(r) {
+						r.Quota().End(f.clock(&r.process), onePlan)
+					}
+				}
+			})
+		}
+		f.run(4*time.Second, nil)
+		test(f, fail)
 	}
 }
 
@@ -31,7 +53,7 @@ func settled(t *testing.T, seed uint64, upgraded bool, test func(f *fleet, fail 
 	f.run(3*time.Second+time.Duration(f.rnd.Int64N(int64(time.Second))), nil)
 	test(f, func(format string, args ...any) {
 		t.Helper()
-		t.Fatalf("seed %d, upgraded %v, at %v: "+format, append([]any{seed, upgraded, f.now}, args...)...)
+		t.Fatalf("seed %d, upgraded %v, drawing %v, at %v: "+format, append([]any{seed, upgraded, f.drawing, f.now}, args...)...)
 	})
 }
 
@@ -48,13 +70,20 @@ func (f *fleet) unharmed(fail func(string, ...any)) func() {
 				fail("peer %d has %v of its lease left", i, f.left(p))
 			}
 		}
-		if f.fewestGates() != len(f.gates()) || !f.upgraded && f.slices() < 0.7*capPerSecond {
-			fail("a client lists %d gates, and slices add up to %v", f.fewestGates(), f.slices())
+		held, floor := f.gateSlices(), 0.7
+		if f.upgraded {
+			if held = f.relaySlices(f.lost); f.lost != nil {
+				floor = 0.25 // It takes up to three quarters of its slice with it.
+			}
+		}
+		if f.fewestGates() != len(f.gates()) || held < floor*capPerSecond {
+			fail("a client lists %d gates, and slices add up to %v", f.fewestGates(), held)
 		}
 	}
 }
 
 func TestRandomFaultsStretchNoLeaseAndBreakNoCap(t *testing.T) {
+	slowtest.Sweep(t)
 	seeds(t, 12, func(f *fleet, fail func(string, ...any)) {
 		f.replay = true
 		safe := func() {
@@ -142,18 +171,42 @@ func TestFailoverCostsNothing(t *testing.T) { seeds(t, 10, failOver) }
 func TestALargeShiftOfDemandLeavesMostOfACapInForce(t *testing.T) {
 	for _, seed := range []uint64{105, 180} {
 		settled(t, seed, false, failOver)
+		settled(t, seed, true, withDemand(failOver))
+	}
+}
+
+func TestAnElectionDuringAShiftBetweenRelaysLeavesMostOfACapInForce(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(12) {
+		settled(t, seed, true, func(f *fleet, fail func(string, ...any)) {
+			want := func(r *relay, every time.Duration) {
+				f.every(&r.process, every, func() {
+					if f.admits(r) {
+						r.Quota().End(f.clock(&r.process), onePlan)
+					}
+				})
+			}
+			want(f.relays[0], 8*time.Millisecond)
+			f.run(5*time.Second, nil)
+			want(f.relays[1], 2*time.Millisecond)
+			f.run(time.Duration(seed)*300*time.Millisecond, f.unharmed(fail))
+			failOver(f, fail)
+		})
 	}
 }
 
 func TestHungRelayIsLeftWithinASecondAndBlamesNobody(t *testing.T) {
 	seeds(t, 10, func(f *fleet, fail func(string, ...any)) {
-		hung := f.relays[0]
-		hung.frozen = f.now + 8*time.Second
+		f.lost = f.relays[0]
+		f.lost.frozen = f.now + 8*time.Second
 		f.run(time.Second, f.unharmed(fail))
 		if stats := f.relays[1].Stats(0); stats.Clients+stats.Gates != len(f.peers) {
 			fail("the other relay has only %+v", stats)
 		}
-		f.run(9*time.Second, f.unharmed(fail))
+		if f.run(6*time.Second, f.unharmed(fail)); f.upgraded && f.relaySlices(f.lost) < 0.99*capPerSecond {
+			fail("the other relay holds only %v", f.relaySlices(f.lost))
+		}
+		f.run(3*time.Second, f.unharmed(fail))
 	})
 }
 
@@ -166,7 +219,7 @@ func TestBrieflyPausedRelayBlamesNobody(t *testing.T) {
 
 func TestPeersLeaveARelayThatCannotHearTheLeader(t *testing.T) {
 	seeds(t, 10, func(f *fleet, fail func(string, ...any)) {
-		f.relays[0].leader = nil
+		f.relays[0].leader, f.lost = nil, f.relays[0]
 		f.run(8*time.Second, f.unharmed(fail))
 	})
 }
@@ -241,6 +294,7 @@ func TestAtRestTheControllersHearNothingOfSingleGates(t *testing.T) {
 }
 
 func TestAConfirmedStopIsTrueThroughRandomFaults(t *testing.T) {
+	slowtest.Sweep(t)
 	seeds(t, 12, func(f *fleet, fail func(string, ...any)) {
 		f.replay = true
 		confirmations := 0

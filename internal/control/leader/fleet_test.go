@@ -85,6 +85,11 @@ type fleet struct {
 	directory *directory.Directory
 	// With upgraded, no dispatcher is of 0.3, so the gates see no draws.
 	upgraded bool
+	// gateWants is what each gate wants of the cap otherwise, on average.
+	gateWants float64
+	// drawing says that the relays have plans to admit, and lost is one that can no longer renew.
+	drawing bool
+	lost    *relay
 	// How many gates' claims leaders have had, and how many records the switchboards.
 	claims, records int
 }
@@ -126,7 +131,7 @@ func newFleet(t *testing.T, seed uint64, detect bool) *fleet {
 	if err != nil {
 		t.Fatal(err)
 	}
-	f := &fleet{rnd: rand.New(rand.NewPCG(seed, 1)), maxDelay: time.Millisecond, settings: leader.Settings{Config: cfg, Limit: 1}}
+	f := &fleet{rnd: rand.New(rand.NewPCG(seed, 1)), maxDelay: time.Millisecond, gateWants: 500, settings: leader.Settings{Config: cfg, Limit: 1}}
 	for seed := range uint64(2) {
 		r := &relay{process: f.process(), conns: map[*fanout.Peer]*conn{}}
 		r.Relay = fanout.New(r.origin, fanout.Config{NoDetection: !detect, Seed: seed})
@@ -342,7 +347,7 @@ func (f *fleet) step(p *peer) {
 			m = &ebbv1.Renewal{Request: p.client.Ask(now), ClientReport: p.report}
 		} else {
 			if !f.upgraded {
-				p.gate.Observe(time.Second, &ebbv1.GateReport{Draws: []*ebbv1.CapDraw{{Cap: "candidates", Wanted: 500 * f.rnd.ExpFloat64()}}})
+				p.gate.Observe(time.Second, &ebbv1.GateReport{Draws: []*ebbv1.CapDraw{{Cap: "candidates", Wanted: f.gateWants * f.rnd.ExpFloat64()}}})
 			}
 			m = p.gate.Renewal(now)
 		}
@@ -375,7 +380,18 @@ func (f *fleet) left(p *peer) time.Duration {
 	return max(p.client.Left(f.clock(&p.process)), p.gate.Left(f.clock(&p.process)))
 }
 
-func (f *fleet) slices() (sum float64) {
+func (f *fleet) slices() float64 { return f.gateSlices() + f.relaySlices(nil) }
+
+func (f *fleet) relaySlices(but *relay) (sum float64) {
+	for _, r := range f.relays {
+		if r != but {
+			sum += r.Quota().Held(f.clock(&r.process))["candidates"]
+		}
+	}
+	return sum
+}
+
+func (f *fleet) gateSlices() (sum float64) {
 	for _, p := range f.gates() {
 		sum += p.gate.Held(f.clock(&p.process))["candidates"]
 	}

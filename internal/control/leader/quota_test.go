@@ -20,16 +20,17 @@ func (f *fleet) admits(r *relay) bool {
 	return r.Quota().Begin(f.clock(&r.process), onePlan) == ebbv1.Verdict_VERDICT_ADMITTED
 }
 
-// upgradedSeeds is seeds for fleets whose gates take no part of the cap.
-func upgradedSeeds(t *testing.T, n uint64, test func(f *fleet, fail func(string, ...any))) {
+// mixedSeeds is seeds for tests that bring their own demand. In half of the fleets, gates want slices too.
+func mixedSeeds(t *testing.T, n uint64, test func(f *fleet, fail func(string, ...any))) {
 	t.Parallel()
 	for seed := range n {
+		settled(t, seed, false, test)
 		settled(t, seed, true, test)
 	}
 }
 
 func TestRelaysTogetherAdmitNoMoreThanACapThroughRandomFaults(t *testing.T) {
-	upgradedSeeds(t, 6, func(f *fleet, fail func(string, ...any)) {
+	mixedSeeds(t, 6, func(f *fleet, fail func(string, ...any)) {
 		f.replay = true
 		var drawn []time.Duration // in the last second
 		busy := f.relays[0]
@@ -53,7 +54,7 @@ func TestRelaysTogetherAdmitNoMoreThanACapThroughRandomFaults(t *testing.T) {
 			busy = f.relays[f.rnd.IntN(2)]
 			f.run(time.Duration(f.rnd.Int64N(int64(6*time.Second))), nil)
 		}
-		f.replay = false
+		f.replay, f.gateWants = false, 0 // The gates must hand their part over.
 		if f.run(20*time.Second, nil); len(drawn)*perPlan < 0.85*capPerSecond {
 			fail("only %d plans were admitted in the last second", len(drawn))
 		}
@@ -61,7 +62,8 @@ func TestRelaysTogetherAdmitNoMoreThanACapThroughRandomFaults(t *testing.T) {
 }
 
 func TestAStopWaitsForPlansThatNoGateSees(t *testing.T) {
-	upgradedSeeds(t, 3, func(f *fleet, fail func(string, ...any)) {
+	mixedSeeds(t, 3, func(f *fleet, fail func(string, ...any)) {
+		f.gateWants = 20 // They share the relays' cap, which must have room.
 		r := f.relays[0]
 		confirmation := func() *ebbv1.Confirmation {
 			f.run(time.Second, nil)
@@ -91,15 +93,18 @@ func TestARelayAdmitsPlansUnderALeaderThatSlicesNothingForIt(t *testing.T) {
 }
 
 func TestARelayThatStandsByHasItsPartOfACapThatDoesNotBind(t *testing.T) {
-	upgradedSeeds(t, 1, func(f *fleet, fail func(string, ...any)) {
-		busy := f.relays[0]
+	mixedSeeds(t, 1, func(f *fleet, fail func(string, ...any)) {
+		busy, holders := f.relays[0], len(f.relays)
+		if f.gateWants = 20; !f.upgraded {
+			holders += len(f.gates())
+		}
 		f.every(&busy.process, 50*time.Millisecond, func() {
 			if f.admits(busy) {
 				busy.Quota().End(f.clock(&busy.process), onePlan)
 			}
 		})
 		f.run(15*time.Second, nil)
-		for i := range 20 {
+		for i := range 40 / holders {
 			if !f.admits(f.relays[1]) {
 				fail("it admits only %d plans", i)
 			}

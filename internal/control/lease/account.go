@@ -21,8 +21,8 @@ type account struct {
 
 // stake is an account's part in one cap's tally.
 type stake struct {
-	least, most, want, draw float64
-	draws                   bool
+	least, lasting, most, want, draw float64
+	draws                            bool
 }
 
 // entry counts until ends. Its brief part counts until briefEnds, and until a quorum round has begun after graceEnds.
@@ -69,16 +69,17 @@ func (a *account) drop(from *[]entry, ended func(entry) bool) {
 }
 
 // holds bounds the holder's slice of a cap, whichever of its open grants is in force. The upper bound covers its recent draws too.
-func (a *account) holds(name string) (least, most float64) {
+// lasting is least without its brief part. What rounds that part up to a draw is left in, or large draws would block every shift.
+func (a *account) holds(name string) (least, lasting, most float64) {
 	for i, e := range a.open {
-		if slice := e.slices[name]; i == 0 {
-			least, most = slice, slice
-		} else {
-			least, most = min(least, slice), max(most, slice)
+		slice := e.slices[name]
+		if i == 0 {
+			least, lasting = slice, slice
 		}
+		least, lasting, most = min(least, slice), min(lasting, slice-min(e.brief[name], briefPart*slice)), max(most, slice)
 	}
 	for _, e := range a.drawn {
 		most = max(most, e.slices[name])
 	}
-	return least, most
+	return least, lasting, most
 }

@@ -19,6 +19,8 @@ const (
 	// briefPart of a relay's slice lasts only BriefFor, so that a relay which takes over has it within 2 s. The
 	// rest lasts as long as the lease, so that it outlasts an election. See journal/one-mechanism-for-caps.md.
 	briefPart = 0.25
+	// lastingPart of what holders could use outlasts a slow election, even during a shift. So what is moving comes out of the brief parts.
+	lastingPart = 0.72
 	// BriefFor is counted from the request, and is a little under two of a relay's rounds.
 	BriefFor = 450 * time.Millisecond
 	// briefGrace is for how long after its end a successor may extend a brief part, which covers a usual election.
@@ -93,6 +95,7 @@ type tally struct {
 	shared  float64 // all of that but what is kept for holders that have fallen silent
 	counted float64 // the most that holders may be using
 	assured float64 // the least that they hold
+	lasting float64 // that, without brief parts
 	wanted  float64
 	holders float64 // how many may draw on it
 	// largestDraw is that of any holder that has been counted.
@@ -211,7 +214,7 @@ func (b *Book) Grant(now mono.Time, serial uint64, c Claim) (granted Allowance) 
 		t, name := &b.caps[i], b.caps[i].name
 		if _, draws := a.claim.Wants[name]; draws {
 			set(&granted.Slices, name, t.sliceFor(a, name, granted.ExtendOnly))
-			if brief := a.claim.briefPartOf(name, granted.Slices[name]); brief > 0 && t.holders > 0 && !granted.ExtendOnly {
+			if brief := t.briefPartOf(a.claim, granted.Slices[name]); brief > 0 && t.holders > 0 && !granted.ExtendOnly {
 				set(&granted.Brief, name, brief)
 			}
 		}
@@ -234,17 +237,31 @@ func (t *tally) sliceFor(a *account, name string, extendOnly bool) float64 {
 	}
 	want := a.claim.Wants[name]
 	wanted := max(t.wanted, 0) + want
-	least, _ := a.holds(name)
-	keeps := min(least, (1-movingPart)*min(t.total, wanted)-t.assured)
+	least, _, _ := a.holds(name)
+	keeps := min(least, max((1-movingPart)*min(t.total, wanted)-t.assured, t.mustLast(wanted)))
 	return min(room, max(keeps, t.fair(want, t.holders+1, wanted)))
 }
 
+// mustLast is how much of the slice of a holder that the tally leaves out has to outlast an election.
+func (t *tally) mustLast(wanted float64) float64 { return lastingPart*min(t.total, wanted) - t.lasting }
+
 // briefPartOf is at least one draw, and leaves at least one. So a slice of under two has none.
-func (c Claim) briefPartOf(name string, slice float64) float64 {
-	if draw := cmp.Or(c.Draws[name], c.Configured[name]); c.Relay && slice >= 2*draw {
-		return min(max(briefPart*slice, draw*(1+sameSize)), slice/2)
+// During a shift it is less, by what is on its way and so would be free as soon. The tally must leave the holder out.
+func (t *tally) briefPartOf(c Claim, slice float64) float64 {
+	draw := cmp.Or(c.Draws[t.name], c.Configured[t.name])
+	if !c.Relay || slice < 2*draw {
+		return 0
 	}
-	return 0
+	brief := min(max(briefPart*slice, draw*(1+sameSize)), slice/2)
+	if _, takesTurns := t.pooled[c.Holder]; takesTurns {
+		return brief
+	}
+	want := c.Wants[t.name]
+	wanted := max(t.wanted, 0) + want
+	if spare := slice - t.mustLast(wanted); spare < briefPart*slice {
+		return spare
+	}
+	return brief - max(t.fair(want, t.holders+1, wanted)-slice, 0)
 }
 
 // fair is the slice due to one of so many holders, which want so much together.
@@ -263,13 +280,14 @@ func (b *Book) count(a *account, sign float64) {
 		a.stakes = make([]stake, len(b.caps))
 		for i := range a.stakes {
 			s, name := &a.stakes[i], b.caps[i].name
-			s.least, s.most = a.holds(name)
+			s.least, s.lasting, s.most = a.holds(name)
 			s.want, s.draws = a.claim.Wants[name]
 			s.draw = max(a.claim.Draws[name], a.claim.Configured[name])
 		}
 	}
 	for i, s := range a.stakes {
 		t := &b.caps[i]
+		t.lasting += sign * s.lasting
 		if t.assured, t.counted = t.assured+sign*s.least, t.counted+sign*s.most; s.draws {
 			t.wanted, t.holders, t.largestDraw = t.wanted+sign*s.want, t.holders+sign, max(t.largestDraw, s.draw)
 		}

@@ -31,7 +31,7 @@ type world struct {
 	tabs          []Tab // If set, the holders are relays.
 	drawsUnstated bool
 	// Ways to break the protocol, to show that the check can fail.
-	forgetPredecessor, gateTrustsLeader, freeByOwnClock, freeUnrecorded, reviveAny bool
+	forgetPredecessor, gateTrustsLeader, freeByOwnClock, freeUnrecorded, reviveAny, endlessGrace bool
 }
 
 type claimSent struct {
@@ -50,6 +50,14 @@ func newWorld(seed uint64, gates int) *world {
 	w.elect()
 	return w
 }
+
+func newRelayWorld(seed uint64, relays int) *world {
+	w := newWorld(seed, relays)
+	w.tabs = make([]Tab, relays)
+	return w
+}
+
+var worlds = map[string]func(seed uint64, holders int) *world{"gates": newWorld, "relays": newRelayWorld}
 
 func (w *world) elect() {
 	b := NewBook(w.now, uint64(len(w.leaders)+1), w.horizon)
@@ -74,6 +82,9 @@ func (w *world) claim(gate int) claimSent {
 	c := claimSent{Claim{Holder: uint64(gate), Applied: g.Version(), Held: g.Grant().Slices, Wants: map[string]float64{"c": w.wants[gate]}}, g.Ask(w.now)}
 	if c.Relay = w.tabs != nil; c.Relay {
 		c.Held, c.Drawn = g.Extendable(w.now), map[string]float64{"c": w.tabs[gate].Total(w.now)}
+		if w.endlessGrace {
+			c.Held = g.Grant().Slices
+		}
 	} else if !w.drawsUnstated {
 		c.Drawn = map[string]float64{}
 	}
@@ -96,7 +107,15 @@ func (w *world) answer(b *Book, c claimSent) grantSent {
 	return grantSent{c.Holder, offer, a}
 }
 
-func (w *world) deliver(g grantSent) { w.gates[g.gate].Accept(w.now, g.offer, g.Allowance) }
+func (w *world) deliver(g grantSent) {
+	h := w.gates[g.gate]
+	if w.endlessGrace {
+		h.briefEnds = w.now
+	}
+	if h.Accept(w.now, g.offer, g.Allowance) || !w.endlessGrace {
+		w.gates[g.gate] = h
+	}
+}
 
 func (w *world) inForce() (sum float64) {
 	for i := range w.gates {
@@ -154,14 +173,16 @@ func (w *world) calm(d time.Duration) (least float64) {
 const chaosSeeds, chaosSteps = 300, 2000
 
 func TestSlicesNeverExceedTheCap(t *testing.T) {
-	for seed := range uint64(chaosSeeds) {
-		w := newWorld(seed, 2+int(seed%3))
-		if most := w.chaos(chaosSteps); most > testCap*(1+1e-9) {
-			t.Fatalf("seed %d: %v in force, over the cap of %v", seed, most, testCap)
-		}
-		w.calm(2 * Max)
-		if got := w.inForce(); got < 0.99*testCap {
-			t.Fatalf("seed %d: only %v in force after the faults ended", seed, got)
+	for holders, start := range worlds {
+		for seed := range uint64(chaosSeeds) {
+			w := start(seed, 2+int(seed%3))
+			if most := w.chaos(chaosSteps); most > testCap*(1+1e-9) {
+				t.Fatalf("%s, seed %d: %v in force, over the cap of %v", holders, seed, most, testCap)
+			}
+			w.calm(2 * Max)
+			if got := w.inForce(); got < 0.99*testCap {
+				t.Fatalf("%s, seed %d: only %v in force after the faults ended", holders, seed, got)
+			}
 		}
 	}
 }
@@ -174,16 +195,25 @@ func TestEachRuleOfTheHandoverIsNeeded(t *testing.T) {
 		"a leader that frees without recording it":     func(w *world) { w.freeUnrecorded = true },
 		"a gate that revives whatever it last held":    func(w *world) { w.reviveAny = true },
 	} {
-		broken := false
-		for seed := uint64(0); seed < chaosSeeds && !broken; seed++ {
-			w := newWorld(seed, 2+int(seed%3))
-			spoil(w)
-			broken = w.chaos(chaosSteps) > testCap*(1+1e-9)
-		}
-		if !broken {
-			t.Errorf("%s went unnoticed", name)
+		for holders, start := range worlds {
+			if !breaksTheCap(start, spoil) {
+				t.Errorf("among %s, %s went unnoticed", holders, name)
+			}
 		}
 	}
+	if !breaksTheCap(newRelayWorld, func(w *world) { w.endlessGrace = true }) {
+		t.Error("a relay that revives a brief part after its grace went unnoticed")
+	}
+}
+
+func breaksTheCap(start func(uint64, int) *world, spoil func(*world)) bool {
+	for seed := range uint64(chaosSeeds) {
+		w := start(seed, 2+int(seed%3))
+		if spoil(w); w.chaos(chaosSteps) > testCap*(1+1e-9) {
+			return true
+		}
+	}
+	return false
 }
 
 func TestSlicesFollowDemandAndSurviveFailover(t *testing.T) {
@@ -273,14 +303,30 @@ func TestNoSecondSeesMoreThanTheCap(t *testing.T) {
 
 func TestARelayKeepsItsWholeSliceThroughAQuickElectionAndMostThroughASlowOne(t *testing.T) {
 	for election, want := range map[time.Duration]float64{700 * time.Millisecond: 1, 3 * time.Second: 1 - briefPart} {
-		w := newWorld(1, 4)
-		w.tabs = make([]Tab, 4)
+		w := newRelayWorld(1, 4)
 		w.calm(2 * time.Second)
 		w.now = w.now.Add(election)
 		w.elect()
 		if least := w.calm(2 * Max); math.Abs(least-want*testCap) > 1 {
 			t.Errorf("an election of %v took the slices down to %v", election, least)
 		}
+	}
+}
+
+func TestAShiftBetweenRelaysIsQuickAndSurvivesTheLossOfEitherOrTheLeader(t *testing.T) {
+	w := newRelayWorld(1, 2)
+	copy(w.wants, []float64{9000, 1000})
+	w.calm(2 * Max)
+	slices.Reverse(w.wants)
+	for range 12 {
+		w.calm(1)
+		a, b := w.gates[0].Slice(w.now, "c", false), w.gates[1].Slice(w.now, "c", false)
+		if a+b < 0.7*testCap || max(a, b) > 0.8*testCap {
+			t.Errorf("without their brief parts, the slices are %v and %v", a, b)
+		}
+	}
+	if got := w.gates[1].Held(w.now)["c"]; got < 0.88*testCap {
+		t.Errorf("after 3 s the busier relay holds %v", got)
 	}
 }
 
