@@ -1,5 +1,6 @@
 import asyncio
 import contextlib
+import socket
 import subprocess
 import tempfile
 import time
@@ -87,3 +88,63 @@ def test_a_command_whose_plan_ends_in_the_handshake_is_not_sent(agent, client, m
         agent.start_plan(cutoff=0.2)
         agent.expect(_wire.RETURN)
         assert store.get("sent") is None
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with socket.create_server(("127.0.0.1", 0)) as first, socket.create_server(("127.0.0.1", 0)) as second:
+        port, bus = first.getsockname()[1], second.getsockname()[1]
+    command = f"redis-server --bind 127.0.0.1 --port {port} --cluster-enabled yes --cluster-port {bus}".split()
+    with tempfile.TemporaryDirectory() as at, subprocess.Popen(command, cwd=at, stdout=subprocess.PIPE) as server:
+        try:
+            next(line for line in server.stdout if b"ready to accept" in line.lower())
+            with redis.Redis("127.0.0.1", port) as node:
+                node.execute_command("CLUSTER", "ADDSLOTSRANGE", 0, 16383)
+            next(line for line in server.stdout if b"state changed: ok" in line)
+            yield {"host": "127.0.0.1", "port": port, "max_connections": 1}
+        finally:
+            server.kill()
+
+
+WRITES = {"command": lambda s: s.set("sent", 1), "pipeline": lambda s: s.pipeline().set("sent", 1).execute()}
+
+
+@pytest.mark.parametrize("write", WRITES)
+def test_a_cluster_is_sent_nothing_after_a_plans_end(agent, client, meanwhile, cluster, monkeypatch, write):
+    connect = redis.Connection.connect
+    with ebb.redis.store("features", lambda: redis.RedisCluster(**cluster)) as store:
+        store.delete("sent")
+        monkeypatch.setattr(redis.Connection, "connect", lambda c: (time.sleep(ebb.time_left() or 0), connect(c)))
+        for cutoff, want in (0.2, None), (PATIENCE, b"1"):  # The second plan needs the first one's connection.
+            meanwhile(client.do, ebb.Request(), str, {"heavy": lambda: WRITES[write](store)})
+            request = agent.start_plan(cutoff=cutoff)
+            agent.expect(_wire.RETURN)
+            agent.result(request, "late", patience=PATIENCE)
+            monkeypatch.undo()
+            assert store.get("sent") == want
+
+
+@pytest.mark.parametrize("write", WRITES)
+@pytest.mark.filterwarnings("ignore:.*argument/s 'lib_:DeprecationWarning")  # redis-py warns of its own defaults.
+def test_a_cluster_is_sent_nothing_after_an_asyncio_plans_end(agent, meanwhile, cluster, monkeypatch, write):
+    store = ebb.redis.store("features", lambda: redis.asyncio.RedisCluster(**cluster))
+
+    async def reconnect_slowly(_, connection):
+        if 0 < (ebb.time_left() or 0) < 1:
+            await connection.disconnect()
+            await asyncio.sleep(ebb.time_left())
+
+    async def attempt(client, cutoff):
+        await store.delete("sent")
+        played = meanwhile(lambda: (r := agent.start_plan(cutoff), agent.expect(_wire.RETURN), agent.result(r, "late")))
+        await client.do(ebb.Request(), lambda: asyncio.wrap_future(played), {"heavy": lambda: WRITES[write](store)})
+        return await store.get("sent")
+
+    async def main():
+        async with ebb.aio.Client(agent.address) as client, store:
+            await asyncio.to_thread(agent.accept)
+            await client.wait_for_agent(PATIENCE)
+            return [await attempt(client, cutoff) for cutoff in (PATIENCE, 0.2, PATIENCE)]
+
+    monkeypatch.setattr(redis.asyncio.cluster.ClusterNode, "disconnect_if_needed", reconnect_slowly)
+    assert asyncio.run(main()) == [b"1", None, b"1"]

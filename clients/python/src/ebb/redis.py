@@ -2,7 +2,7 @@
 
 import inspect
 from collections.abc import Callable
-from typing import Any, TypeVar
+from typing import Any, Protocol, TypeVar
 
 from ._plan import current, read
 from ._types import PlanEnded, PlanError
@@ -16,7 +16,7 @@ _Method = Callable[..., Any]  # redis-py's are untyped, and return an awaitable 
 def store(name: str, connect: Callable[[], R]) -> R:
     """Returns a Redis client whose commands and pipelines count as reads of the store with this name.
 
-    `connect` makes a `redis.Redis` or a `redis.asyncio.Redis`. It is called twice, so that plans have
+    `connect` makes a `Redis` or a `RedisCluster`, for threads or asyncio. It is called twice, so that plans have
     connections of their own and can never take those that baseline needs.
     """
     client, for_plans = connect(), connect()
@@ -53,6 +53,8 @@ def store(name: str, connect: Callable[[], R]) -> R:
             vars(client)[method] = _outside_plans(method, getattr(client, method))
     if pool := getattr(for_plans, "connection_pool", None):
         pool.get_connection = (_while_wanted_async if is_async else _while_wanted)(pool.get_connection, pool.release)
+    elif nodes := getattr(for_plans, "nodes_manager", None):
+        (_guard_async_cluster if is_async else _guard_cluster)(nodes)
     vars(client)[closer] = aclose if is_async else close
     return client
 
@@ -115,3 +117,54 @@ def _while_wanted_async(get_connection: _Method, release: _Method) -> _Method:
         return connection
 
     return get
+
+
+class _Nodes(Protocol):
+    """A cluster client's manager of nodes."""
+
+    startup_nodes: dict[str, Any]
+    nodes_cache: dict[str, Any]
+    connection_kwargs: dict[str, Any]
+    create_redis_node: _Method
+
+
+def _guard_cluster(nodes: _Nodes) -> None:
+    """Guards the pool of each node, including those that join later."""
+    create = nodes.create_redis_node
+
+    def guard(client: object) -> object:
+        if pool := getattr(client, "connection_pool", None):
+            pool.get_connection = _while_wanted(pool.get_connection, pool.release)
+        return client
+
+    nodes.create_redis_node = lambda *args, **options: guard(create(*args, **options))
+    for node in (nodes.startup_nodes | nodes.nodes_cache).values():
+        guard(node.redis_connection)
+
+
+def _guard_async_cluster(nodes: _Nodes) -> None:
+    """Guards each connection, since these nodes have no pools, and connect as they send."""
+    create = nodes.connection_kwargs["connection_class"]
+
+    def guarded(**options: object) -> object:
+        connection, withheld = create(**options), False
+        send, receive = connection.send_packed_command, connection.read_response
+
+        async def send_if_wanted(*args: object, **options: object) -> None:
+            nonlocal withheld
+            if connects := not connection.is_connected:
+                await connection.connect()
+            if not (withheld := connects and _has_ended()):
+                await send(*args, **options)
+
+        async def receive_if_sent(*args: object, **options: object) -> object:
+            if withheld:  # A node never frees a connection whose send has raised.
+                raise PlanEnded
+            return await receive(*args, **options)
+
+        connection.send_packed_command, connection.read_response = send_if_wanted, receive_if_sent
+        return connection
+
+    nodes.connection_kwargs["connection_class"] = guarded
+    for node in nodes.startup_nodes.values():
+        node.connection_class = guarded
