@@ -14,7 +14,7 @@ final class Run {
   private final long deadline;
   private final AtomicReference<Throwable> error = new AtomicReference<>();
   private final Set<Session.Listener> exchanges = ConcurrentHashMap.newKeySet();
-  private volatile boolean cancelled;
+  private final CompletableFuture<Void> ended = new CompletableFuture<>();
 
   Run(Session session, long id, long deadline) {
     this.session = session;
@@ -36,7 +36,7 @@ final class Run {
   }
 
   long nanosLeft() {
-    return cancelled ? 0 : Math.max(deadline - System.nanoTime(), 0);
+    return ended.isDone() ? 0 : Math.max(deadline - System.nanoTime(), 0);
   }
 
   void check() {
@@ -47,14 +47,25 @@ final class Run {
 
   /** Does nothing for null, or after the plan's end, from which later errors follow. */
   void blame(Throwable cause) {
-    if (cause != null && !cancelled) {
+    if (cause != null && !ended.isDone()) {
       error.compareAndSet(null, Background.unwrap(cause));
     }
   }
 
   void cancel() {
-    cancelled = true;
+    ended.complete(null);
     exchanges.forEach(Session.Listener::lose);
+  }
+
+  /** Returns a call's outcome, or fails at the plan's end, even if the agent is frozen. */
+  <T> CompletableFuture<T> whileWanted(CompletableFuture<T> call) {
+    CompletableFuture<T> outcome = call.copy();
+    ended.thenRun(() -> {
+      if (!outcome.isDone()) {
+        outcome.completeExceptionally(PlanException.ended());
+      }
+    });
+    return outcome;
   }
 
   /** Sends a frame, and gives each of its answers to reader until that returns something other than null. */
@@ -81,7 +92,7 @@ final class Run {
       exchanges.remove(listener);
       session.forget(frameId);
     });
-    if (cancelled) {
+    if (ended.isDone()) {
       listener.lose();
     } else {
       session.send(frame);

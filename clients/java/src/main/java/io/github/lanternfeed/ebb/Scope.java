@@ -106,7 +106,7 @@ public final class Scope {
     return step(() -> {
       httpCalls.incrementAndGet();
       String name = URLEncoder.encode(stage, StandardCharsets.UTF_8).replace("+", "%20");
-      return run.session().agent().send("/v1/calls/" + id + "/" + name + rooted(path), request);
+      return run.whileWanted(run.session().agent().send("/v1/calls/" + id + "/" + name + rooted(path), request));
     });
   }
 

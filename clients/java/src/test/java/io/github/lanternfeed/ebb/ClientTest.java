@@ -8,6 +8,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.http.HttpRequest;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -132,6 +133,16 @@ final class ClientTest {
     checkReply(held(Duration.ofHours(1), Duration.ofMillis(10)), "base", "late", "held");
   }
 
+  void testAFrozenAgentHoldsNoHttpCallPastItsPlansEnd() throws Exception {
+    CompletableFuture<Throwable> failure = new CompletableFuture<>();
+    begin(scope -> scope.http("model", "/", HttpRequest.newBuilder()).handle((a, e) -> "" + failure.complete(e)));
+    startPlan(Duration.ofHours(1), Duration.ofMillis(10));
+    Socket call = listener.accept();
+    baseline.complete("base");
+    check(await(failure) instanceof PlanException, true);
+    call.close();
+  }
+
   void testAnAgentThatDiesEndsTheHoldAndVoidsTheToken() throws Exception {
     CompletableFuture<Result<String>> reply = held(Duration.ofHours(1), Duration.ZERO);
     socket.close();
@@ -163,6 +174,9 @@ final class ClientTest {
         call -> call.orTimeout(1, TimeUnit.MILLISECONDS).exceptionally(ignored -> "default").join(),
         call -> new FutureTask<>(() -> call.get(1, TimeUnit.MILLISECONDS)).run(),
         call -> call.getNow("default"),
+        call -> call.applyToEither(CompletableFuture.completedFuture("default"), String::strip).join(),
+        call -> call.acceptEitherAsync(CompletableFuture.completedFuture("default"), first -> {}).join(),
+        call -> call.runAfterEither(CompletableFuture.completedFuture("default"), () -> {}).join(),
         call -> call.cancel(false));
     for (Consumer<CompletableFuture<String>> giveUp : ways) {
       CompletableFuture<Void> gaveUp = new CompletableFuture<>();
