@@ -122,3 +122,41 @@ The cuts above were probably [a fault of the test at front ends](quiet-periods.m
 
 Ebb's p99 was the worst of the three in `steady` and `bottleneck-shift`. The controls' own p99 went from 74 to 49 ms between two scenarios of different load, and halves ran minutes apart, so one pair cannot say whether that is Ebb or the machines.
 The network and the machines also differ from the run above, so the gain is not shown to come from the fix. The comparison on one quiet machine, with `--round-trip 2ms`, has yet to be run.
+
+## Stores and model servers, on a quiet machine
+
+A peer now has a fixed cap on a store (`store`), and an adaptive limit under it (`slow_read`). It charges a batch's fixed cost, and allows for the other calls in a batch (`fill`).
+Seven trials with timed hosts, four times slowed, gave 0.51 to 0.58 on model servers. They chose a `fill` of 0.75, and two batches in flight from the gateway.
+
+These trials are single short pairs on a 32-core AMD EPYC VM at df15854, with no added distance: `go run -C bench . compare SCENARIO --pairs 1 --only NAME --set JSON --control-from DIR`.
+Each scenario has one control. Peers have `hop_ms` 2 and `age_ms` 50 unless the row says otherwise. Harvest ignores latency. Ebb is still in its slow start in runs this short, so its harvest cannot be compared.
+
+| Scenario | Entry and setting | Harvest | Verdict | p99 ratio, whole and worst |
+|---|---|---|---|---|
+| `tuning-store.yaml` | Ebb | 0.168 | fail | 1.28, 1.65 |
+| | `host-priority`, no extra work | 0 | fail | 1.07, 1.21 |
+| | Gateway: store 0.2, slow read 0.1 | 0.336 | fail | 1.12, 1.23 |
+| | **0.2, 0.07** | 0.319 | ? | 1.05, 1.08 |
+| | 0.12, 0.1 | 0.313 | ? | 1.06, 1.11 |
+| | 0.3, 0.085 | 0.371 | fail | 2.66, 3.13 |
+| | 0.06, not adaptive | 0.295 | ? | 1.08, 1.11 |
+| `tuning-models.yaml` | Ebb | 0.189 | fail | 1.12, 1.24 |
+| | `host-priority` | 0.554 | ? | 1.05, 1.09 |
+| | Gateway | 0.591 | ? | 1.06, 1.10 |
+| | Age 6 | 0.606 | ? | 1.05, 1.11 |
+| | Shards 0.2 | 0.601 | pass | 1.05, 1.08 |
+| `deep-rich --duration 11` | Ebb | 0.169 | pass | 1.03, 1.04 |
+| | **`host-priority`: hop 5.5, age 6** | 0.363 | pass | 1.07, 1.08 |
+| | Age 6 | 0.422 | fail | 1.12, 1.13 |
+| | Neither | 0.404 | ? | 1.09, 1.12 |
+| | Shards 0.2 | 0.386 | ? | 1.09, 1.11 |
+| | Gateway | 0.407 | ? | 1.10, 1.14 |
+| | `failsafe-go`, with its larger offers | 0.427 | fail | 1.18, 1.21 |
+| | `concurrency-limits` | 0.415 | ? | 1.12, 1.12 |
+| | `aegis-bbr` | 0.434 | ? | 1.10, 1.13 |
+| | `quality-factor` | 0.417 | ? | 1.09, 1.13 |
+
+The settings keep their old hop and age, since only those passed `deep-rich`. `failsafe-go` now has the others' offers: its own gained nothing, and broke latency.
+A hop of 3 to 4 ms with a shorter wait has not been tried, and may do better. No whole scenario has been compared at these settings.
+
+The peers are strong here. The gateway's 0.60 on model servers, with no reclaim, is above Ebb's 0.53 on `real-models`, and its 0.32 on the store is near Ebb's 0.37.

@@ -84,3 +84,40 @@ One real pair of `store-neighbors.yaml` each:
 
 So on real processes turns bought margin and no harvest, and **a neighbor's first second is still close to the limit**. Beside the neighbor, 5% to 7% of requests still go deep, and baseline's reads take about 1.5 times the control's.
 The next thing to try is a limit that grows more slowly while most turns are slow.
+
+**A later short pair broke latency.** At df15854, `bench/scenarios/tuning-store.yaml` gave p99 ratios of 1.28 and 1.65, with only 6% of requests going deep. A run with no Ebb and no extra work broke against the same control too, at 1.07 and 1.21.
+It was not repeated, and its cause is not known.
+
+`bottleneck-fan-out.yaml` has gated shards. Three simulated pairs pass at 0.431. One real pair served deep plans to 14.5% of requests at 0.455, and kept every promise but latency, which was inconclusive at 1.103.
+
+## On Redis
+
+[The manual](../docs/stores.md#measured-on-redis) has the command. Each entry is plans for 100 requests, and the worst window's rise in p99. Every answer was right.
+Fixed rates ran on another VM of the same kind, with controls of their own and `--warmup 2s`.
+
+| Case and share | Design | Seed 61 | 62 | 63 |
+|---|---|---|---|---|
+| Steady, 5% | Ebb | 22.9, +3.1% | 20.3, +2.9% | 21.1, +2.2% |
+| | 22 | 22.1, +2.2% | 21.8, +2.8% | 22.0, +2.9% |
+| | 26 | 26.0, +4.5% | 25.7, +3.1% | 26.0, +3.9% |
+| | 30 | 29.9, +6.5% | 29.6, +5.9% | 29.9, +6.2% |
+| | 34 | 21.4, **+217%** | 33.3, **+12%** | 32.5, **+24%** |
+| Steady, 15% | Ebb | 3.5, +4.3% | 3.4, +4.2% | 2.5, +3.5% |
+| | 8 | 8.1, +5.6% | 8.0, +2.8% | 8.0, +2.9% |
+| | 12 | 12.1, +4.1% | 11.9, +4.0% | 12.1, +2.1% |
+| | 16 | 16.0, +5.0% | 15.9, +4.8% | 16.0, +3.5% |
+| | 20 | 20.0, +5.8% | 19.8, +5.4% | 20.0, +5.6% |
+| Steady, 50% | Ebb | 0.0, **+13.5%** | 0.0, **+11.5%** | 0.0, **+10.6%** |
+| | 0.5 | 0.4, +1.6% | 0.5, +2.3% | 0.4, **+60%** |
+| | 1 | 0.9, +0.5% | 0.8, +3.0% | 0.8, **+23%** |
+| | 2 | 1.7, +4.1% | 1.7, +9.4% | 1.7, +7.6% |
+| | 4 | 3.4, +7.9% | 3.3, **+10.9%** | 3.4, +3.1% |
+| Neighbor, 5% | Ebb | 6.2, +3.2% | 5.2, +2.1% | 5.1, +3.5% |
+| Hot shard, 5% | Ebb | 3.0, +2.7% | 2.4, +3.2% | 2.7, +3.0% |
+| Doubled cost, 5% | Ebb | 10.5, +3.1% | 9.7, +2.8% | 9.5, +4.5% |
+
+- At 5%, Ebb does **72% of the best safe rate, and the aim is 75%**. The first window did 23.6 plans on other seeds, or 79%, with rises of up to 7.4%. So turns cost a tenth of the work here.
+- At 15% it does at most 16%. A read takes 1.1 ms with no extra work, and is slow from about 1.6 ms, so ordinary reads keep cutting the limit.
+- At 50% p99 rose by about 0.6 ms in each worst window, with next to no plans served. The SDK's own cost is the suspect, but no `null` pair ran to show it.
+
+A first run of seed 61 had 23% to 42% of a core stolen, in controls too, and judges nothing. In the table's order it gave 10.4, +14%; 1.1, +87%; 0.0, +310%; 1.5, +16%; 1.1, +13%; and 5.5, +34%.

@@ -4,7 +4,7 @@ package peers
 var Settings = byName(
 	tuned(Gateway, func(s *Setting) { s.HopMs, s.Depth = 4, 3 }),
 	tuned("host-priority", nil),
-	tuned("failsafe-go", func(s *Setting) { s.Replicas, s.Shards, s.Serving = 1.1, 0.6, 0.22 }),
+	tuned("failsafe-go", nil),
 	tuned("concurrency-limits", nil),
 	tuned("aegis-bbr", nil),
 	tuned("quality-factor", nil),
@@ -16,7 +16,7 @@ var Settings = byName(
 
 // tuned is what suits most peers, with one peer's changes.
 func tuned(name string, change func(*Setting)) Setting {
-	s := Setting{Name: name, Replicas: 0.85, Shards: 0.4, Serving: 0.15, Wait: 0.88, PartMs: 6, DeepPartMs: 14, AgeMs: 6, LeanMs: 15, HopMs: 5.5, Store: 0.2, SlowRead: 0.1, Fill: 0.75}
+	s := Setting{Name: name, Replicas: 0.85, Shards: 0.4, Serving: 0.15, Wait: 0.88, PartMs: 6, DeepPartMs: 14, AgeMs: 6, LeanMs: 15, HopMs: 5.5, Store: 0.2, SlowRead: 0.07, Fill: 0.75}
 	if change != nil {
 		change(&s)
 	}
