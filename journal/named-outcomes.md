@@ -15,6 +15,7 @@ At first a named row never stood for its request, which was [a bug](bugs/bug-tal
 
 On the wire, a plain `name` field would have been dropped by a relay of 0.3, and the complaint acknowledged as the click. Leaving `outcome` unset would have had it acknowledged as a notice, and lost.
 So `outcome` is NaN beside a named one. 0.3 refuses that, and the sender reads the refusal as `upgrading` and tries again.
+HTTP had the same hole until a tester posted `name` beside `outcome` to a server of 0.3, which stored it as the unnamed one. A named entry now has `value` instead, and 0.3 refuses a batch with no `outcome`.
 
 ## Which outcomes get a running estimate
 

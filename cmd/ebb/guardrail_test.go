@@ -95,6 +95,15 @@ func TestAPlanThatRaisesClicksAndBreaksAGuardrailIsWithdrawn(t *testing.T) {
 	eventually(t, "the plan's return", func() bool { return !withdrawn() && coverage() > 0.5 })
 }
 
+func TestTotalsUseEachPlansOwnWorth(t *testing.T) {
+	t.Parallel()
+	pilot := startPilot(t, writeFile(t, "ebb.yaml", strings.Replace(modelConfig, "plans: {", "plans: {other: {uses: {model: 3ms}, worth: 0.25}, ", 1)), transport.Config{})
+	eventually(t, "both worths", func() bool {
+		said := expect(t, 0, "", "value", "--worth", "3", "--server", pilot.Server)
+		return strings.Contains(said, "3 for better") && strings.Contains(said, "0.25 for other")
+	})
+}
+
 func TestEachNameCountsOnceForATokenOverHTTP(t *testing.T) {
 	t.Parallel()
 	pilot := startPilot(t, writeFile(t, "ebb.yaml", modelConfig), transport.Config{})
@@ -103,7 +112,11 @@ func TestEachNameCountsOnceForATokenOverHTTP(t *testing.T) {
 	token := *front.token.Load()
 	var entries []string
 	for i, name := range []string{`"watch_time"`, `"clicks"`, `null`, `"watch_time"`, `""`, `"Clicks"`, `7`} {
-		entries = append(entries, fmt.Sprintf(`{"token": %q, "name": %s, "outcome": %d.5}`, token, name, 70+i))
+		entries = append(entries, fmt.Sprintf(`{"token": %q, "name": %s, "value": %d.5}`, token, name, 70+i))
+	}
+	// Version 0.3 would take the first two for the outcome with no name, so no sender may come to rely on them.
+	for _, fields := range []string{`"name": "likes", "outcome": 1`, `"name": "likes", "value": 1, "outcome": 1`, `"name": "likes"`, `"value": 1`} {
+		entries = append(entries, fmt.Sprintf(`{"token": %q, %s}`, token, fields))
 	}
 	resp, err := http.Post(pilot.HTTP+"/v1/outcomes", "", strings.NewReader(`{"outcomes": [`+strings.Join(entries, ",")+`]}`))
 	must(0, err)
@@ -112,7 +125,7 @@ func TestEachNameCountsOnceForATokenOverHTTP(t *testing.T) {
 		Recorded, Duplicates int
 		Refused              []struct{ Reason string }
 	}
-	if must(0, json.NewDecoder(resp.Body).Decode(&reply)); fmt.Sprint(reply) != "{3 2 [{bad_name} {bad_name}]}" {
+	if must(0, json.NewDecoder(resp.Body).Decode(&reply)); fmt.Sprint(reply) != "{3 2 [{bad_name} {bad_name} {bad_outcome} {bad_outcome} {bad_outcome} {bad_outcome}]}" {
 		t.Errorf("got %+v", reply)
 	}
 	for name, outcome := range map[string]string{"watch_time": "70.5", "clicks": "71.5", "": "72.5", "likes": ""} {

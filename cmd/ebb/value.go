@@ -20,7 +20,7 @@ import (
 )
 
 type valueCmd struct {
-	Worth   float64 `default:"1" placeholder:"X" help:"What one unit of outcome is worth, in the currency of cost_per_hour (default ${default})."`
+	Worth   float64 `default:"1" placeholder:"X" help:"What one unit of outcome is worth, in the currency of cost_per_hour, for plans with no configured worth (default ${default})."`
 	Missing string  `enum:"zero,unknown," default:"" help:"What a missing outcome is: zero or unknown (default: as configured). With this, no controller is needed."`
 	Scan    bool    `help:"Read every record instead of the ledger's hourly tallies. It is slow, and leaves out hours whose records were pruned."`
 	periodFlags
@@ -52,6 +52,7 @@ type planAccount struct {
 	Plan           string           `json:"plan"`
 	Version        string           `json:"version"`
 	Outcome        string           `json:"outcome,omitempty"` // The one that its value is in.
+	Worth          float64          `json:"worth"`
 	CPUHours       float64          `json:"cpu_hours"`
 	WastedCPUHours float64          `json:"wasted_cpu_hours"`
 	Cost           float64          `json:"cost"`
@@ -120,14 +121,18 @@ func (c *valueCmd) Run(ctx context.Context, out *console) error {
 		"Where hosts state no version, it is unknown which model served. Set EBB_MODEL_VERSION on gates and proxies.")
 	report.note(len(costs) > 0 && slices.ContainsFunc(report.Uplift, servedByAnother),
 		"Some replies were served by a version other than the configured one. Totals include them.")
+	unpriced := map[string]bool{}
 	for _, plan := range costs {
 		configured, _ := report.cfg.Plan(plan.Name)
-		a := account(plan, byOutcome[configured.RankBy], c.Worth, whole)
-		a.Outcome = configured.RankBy
+		a := account(plan, byOutcome[configured.RankBy], cmp.Or(configured.Worth, c.Worth), whole)
+		if a.Outcome = configured.RankBy; configured.Worth == 0 {
+			unpriced[a.Outcome] = true
+		}
 		if report.Plans = append(report.Plans, a); a.note != "" {
 			report.Notes = append(report.Notes, a.note)
 		}
 	}
+	report.note(len(unpriced) > 1, "The totals give different outcomes the same worth. Set each plan's worth in the configuration.")
 	if !whole && len(costs) > 0 {
 		report.Notes = append(report.Notes, "CPU and cost are for the whole life of each version, so there is no net value for a shorter period.")
 	}
@@ -187,7 +192,7 @@ func (c *valueCmd) askController(ctx context.Context, out *console, report *valu
 }
 
 func account(plan *pb.PlanStatus, all []uplift.PlanValue, worth float64, whole bool) planAccount {
-	a := planAccount{Plan: plan.Name, Version: plan.Version, CPUHours: plan.CpuHours, WastedCPUHours: plan.WastedCpuHours, Cost: plan.Cost}
+	a := planAccount{Plan: plan.Name, Version: plan.Version, Worth: worth, CPUHours: plan.CpuHours, WastedCPUHours: plan.WastedCpuHours, Cost: plan.Cost}
 	own := slices.DeleteFunc(slices.Clone(all), func(v uplift.PlanValue) bool { return !spelling.Same(v.Plan, a.Plan) || v.Version != a.Version })
 	total, measured := uplift.Total(own), 0.0
 	for _, v := range own {
@@ -286,6 +291,18 @@ func writeOutcome(w io.Writer, o namedReport) {
 	}
 }
 
+// worths names the plans only if their worths differ.
+func worths(plans []planAccount) string {
+	if !slices.ContainsFunc(plans, func(p planAccount) bool { return p.Worth != plans[0].Worth }) {
+		return fmt.Sprintf("%g", plans[0].Worth)
+	}
+	var each []string
+	for _, p := range plans {
+		each = append(each, fmt.Sprintf("%g for %s", p.Worth, nameCell(p.Plan)))
+	}
+	return strings.Join(each, ", ")
+}
+
 func (r *valueReport) write(w io.Writer) {
 	if len(r.Uplift) == 0 {
 		fmt.Fprintln(w, "No plan has been assigned in this period. Is one live, and is traffic reaching it?")
@@ -297,7 +314,7 @@ func (r *valueReport) write(w io.Writer) {
 		writeOutcome(w, o)
 	}
 	if len(r.Plans) > 0 {
-		fmt.Fprintf(w, "\nTotals, with one unit of outcome worth %g.\n", r.Worth)
+		fmt.Fprintf(w, "\nTotals, with one unit of outcome worth %s.\n", worths(r.Plans))
 		fmt.Fprintln(w, "PLAN\tCONFIGURED\tCPU-HOURS\tWASTED\tCOST\tVALUE\t95% INTERVAL\tNET\t95% INTERVAL\tUNMEASURED REPLIES")
 	}
 	for _, p := range r.Plans {

@@ -49,7 +49,8 @@ func (r *valueReport) noteOutcome(s uplift.Summary) {
 			where += " by size"
 		}
 		r.note(true, "%sAbout %.0f%% of outcomes%s, or more, seem to be still on their way: requests since %s have clearly fewer than earlier ones. "+
-			"The estimates may be wrong until they arrive. Wait, or give --until a time before that.", of, 100*p.Share, where, p.Since.Format(time.RFC3339))
+			"The estimates may be wrong until they arrive. Wait, or give --until a time before that. "+
+			"If outcomes really became rarer then, as they may when a plan is withdrawn, none is missing.", of, 100*p.Share, where, p.Since.Format(time.RFC3339))
 	}
 	var causes []string
 	for _, v := range s.Plans {

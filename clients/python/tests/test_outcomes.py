@@ -20,6 +20,7 @@ class Handler(http.server.BaseHTTPRequestHandler):
     def do_POST(self):
         batch = json.loads(self.rfile.read(int(self.headers["Content-Length"])))["outcomes"]
         self.server.tokens += [outcome["token"] for outcome in batch]
+        self.server.last = batch
         status, body = self.server.answers.pop(0) if self.server.answers else (200, {"refused": []})
         foreign = [i for i, outcome in enumerate(batch) if outcome["token"] in self.server.foreign]
         if foreign:
@@ -68,6 +69,14 @@ def test_an_outcome_is_sent_until_the_ledger_has_given_its_last_word(ledger):
     recorder.record("t", 1)
     assert recorder.close()
     assert (ledger.tokens, recorder.acknowledged, recorder.refused) == (["t"] * 4, 0, 1)
+
+
+def test_a_named_outcome_has_a_shape_that_an_older_server_refuses_and_is_then_sent_again(ledger):
+    ledger.answers = [(400, {"error": "outcomes[0].outcome is missing"})]
+    recorder = Outcomes(ledger.url)
+    recorder.record("t", 1, name="clicks")
+    assert recorder.close()
+    assert (ledger.tokens, ledger.last) == (["t", "t"], [{"token": "t", "name": "clicks", "value": 1}])
 
 
 def test_close_reports_an_outcome_that_was_dropped(ledger, monkeypatch):

@@ -19,6 +19,9 @@ import (
 
 const batchShape = `want {"outcomes": [{"token": "...", "outcome": 1.5}]}`
 
+// A named outcome has no field "outcome", because version 0.3 would pass over the name and store it as the one with none.
+const entryShape = `an entry has only "token" and "outcome", or "token", "name" and "value"`
+
 var errTooMany = fmt.Errorf("a batch holds at most %d outcomes and %d MiB", MaxBatch, maxBodyBytes>>20)
 
 // pythonNonNumbers is what Python's json writes where JavaScript's writes null.
@@ -77,7 +80,7 @@ func parseEntry(in validJSON) (entry *ebbv1.LedgerEntry, fault error) {
 	if !in.enter('{') {
 		return entry, fmt.Errorf(`an entry must be an object with "token" and "outcome", not %.40s`, in.value())
 	}
-	var token, outcome, outcomeName json.RawMessage
+	var token, outcome, outcomeName, namedValue json.RawMessage
 	for in.More() {
 		switch name, value := strings.ToLower(in.name()), in.value(); {
 		case name == "token" && token == nil:
@@ -86,10 +89,12 @@ func parseEntry(in validJSON) (entry *ebbv1.LedgerEntry, fault error) {
 			outcome = value
 		case name == "name" && outcomeName == nil:
 			outcomeName = value
-		case name == "token" || name == "outcome" || name == "name":
+		case name == "value" && namedValue == nil:
+			namedValue = value
+		case name == "token" || name == "outcome" || name == "name" || name == "value":
 			fault = fmt.Errorf("the field %q is given twice", name)
 		default:
-			fault = cmp.Or(fault, fmt.Errorf(`the field %.40q is unknown: an entry has only "token", "outcome" and "name", and a token takes one outcome for each name`, name))
+			fault = cmp.Or(fault, fmt.Errorf(`the field %.40q is unknown: %s`, name, entryShape))
 		}
 	}
 	in.leave()
@@ -99,11 +104,17 @@ func parseEntry(in validJSON) (entry *ebbv1.LedgerEntry, fault error) {
 		return entry, fault
 	case json.Unmarshal(token, &entry.Token) != nil:
 		return entry, errors.New(`"token" is missing, or is not a string`)
-	case outcome == nil:
-		return entry, errors.New(`"outcome" is missing`)
 	case outcomeName != nil && json.Unmarshal(outcomeName, &name) != nil:
 		entry.Named = &ebbv1.NamedOutcome{}
 		return entry, errors.New(`"name" is not a string`)
+	case outcome != nil && (name != "" || namedValue != nil), namedValue != nil && outcomeName == nil:
+		return entry, errors.New(entryShape)
+	case namedValue != nil:
+		outcome = namedValue
+	case name != "":
+		return entry, errors.New(`"value" is missing`)
+	case outcome == nil:
+		return entry, errors.New(`"outcome" is missing`)
 	}
 	number, err := strconv.ParseFloat(string(outcome), 64)
 	if err != nil {

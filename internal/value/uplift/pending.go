@@ -71,7 +71,7 @@ type Pending struct {
 // Pending returns nil if the latest requests have about as many outcomes as the others, in each segment.
 func (t *Tally) Pending() *Pending {
 	t.notices.settleAll(t.count)
-	if all := t.answered.pending(pendingSigmas); all != nil {
+	if all := t.whereAnswered().pending(pendingSigmas); all != nil {
 		return all
 	}
 	var most *Pending
@@ -81,6 +81,24 @@ func (t *Tally) Pending() *Pending {
 		}
 	}
 	return most
+}
+
+// whereAnswered leaves out the segments that have never had the outcome, if each has its own timeline. They may be another service's.
+func (t *Tally) whereAnswered() timeline {
+	sum, some := timeline{}, false
+	for _, s := range t.segments {
+		if s.answers.Outcomes == 0 {
+			some = true
+			continue
+		}
+		for at, a := range s.answered {
+			sum[at] = sum[at].plus(1, a)
+		}
+	}
+	if !some || len(t.segments) > watchedSegments {
+		return t.answered
+	}
+	return sum
 }
 
 func (l timeline) pending(leastSigmas float64) *Pending {

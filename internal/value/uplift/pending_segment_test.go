@@ -27,6 +27,19 @@ func TestOutcomesOnTheirWayAreSeenInASmallSegmentOverALongPeriod(t *testing.T) {
 	}
 }
 
+func TestASegmentThatNeverHasTheOutcomeLacksNone(t *testing.T) {
+	tally := NewTally(false)
+	for i := range int64(2000) {
+		r := Record{Assignment: token.Assignment{Segment: []string{"feed", "ads"}[i/1000], Issued: i, SampleRate: 1}, First: true, HasOutcome: i < 1000}
+		if err := tally.Add(&r); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if p := tally.Pending(); p != nil {
+		t.Errorf("got %+v", p)
+	}
+}
+
 // Purchases stop for the last fifth of the period. They are on their way only if zeros did not take their place.
 func TestAFewLargeOutcomesOnTheirWayAreSeenAmongManyZeros(t *testing.T) {
 	for _, late := range []bool{false, true} {

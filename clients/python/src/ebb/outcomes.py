@@ -38,13 +38,18 @@ log = logging.getLogger("ebb")
 codecs.lookup("idna")
 
 
-class _Named(TypedDict, total=False):
+class _Named(TypedDict):
+    token: str
     name: str
+    value: float
 
 
-class _Outcome(_Named):
+class _Unnamed(TypedDict):
     token: str
     outcome: float
+
+
+_Outcome = _Named | _Unnamed
 
 
 class _Queue:
@@ -154,7 +159,7 @@ class Outcomes:
         if name:
             if not _NAME.fullmatch(name):
                 raise ValueError(f"ebb: an outcome's name must match {_NAME.pattern}, unlike {name!r:.80}")
-            entry["name"] = name
+            entry = {"token": token, "name": name, "value": float(outcome)}
         with self._changed:
             if len(self._waiting) >= MOST_WAITING:
                 if self.dropped % BATCH == 0:

@@ -57,8 +57,8 @@ final class Outcomes {
     } else if (!NAME.matcher(name).matches()) {
       throw new IllegalArgumentException("ebb: an outcome's name must match [a-z][a-z0-9_]{0,63}, unlike " + name);
     }
-    String named = name.isEmpty() ? "" : ",\"name\":" + Json.quote(name);
-    enqueue("{\"token\":" + Json.quote(token) + named + ",\"outcome\":" + outcome + "}");
+    String fields = name.isEmpty() ? ",\"outcome\":" : ",\"name\":" + Json.quote(name) + ",\"value\":";
+    enqueue("{\"token\":" + Json.quote(token) + fields + outcome + "}");
   }
 
   private synchronized void enqueue(String outcome) {

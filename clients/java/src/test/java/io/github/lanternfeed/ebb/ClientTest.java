@@ -250,6 +250,10 @@ final class ClientTest {
       recorder.record("t\"", 1);
       check(recorder.flush(PATIENCE), true);
       check(List.copyOf(bodies), Collections.nCopies(3, "{\"outcomes\":[{\"token\":\"t\\u0022\",\"outcome\":1.0}]}"));
+      bodies.clear();
+      recorder.record("t", "clicks", 1);
+      check(recorder.flush(PATIENCE), true);
+      check(bodies.poll(), "{\"outcomes\":[{\"token\":\"t\",\"name\":\"clicks\",\"value\":1.0}]}");
     } finally {
       server.stop(0);
     }
