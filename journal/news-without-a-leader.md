@@ -60,3 +60,40 @@ The target of 100 ms is missed. Each row is one run of `ebb lab swarm --steps re
 The limit is the machine. Clients and relays use 24 of its cores before anything fails, and in the profile of a reclaim socket writes alone were 46% of the relays' time. Collecting the heap that 5,000 clients share was 23% of the clients'.
 The rows at 100,000 differ by little more than runs do, so no design is shown to be quicker; fewer passes were not. Few large relays were slower than many small ones, so keep to 2,000 peers a relay.
 Whether that meets the target with clients on machines of their own was not measured. Not built: sending only the ids that remain, and one frame for all the clients of a machine.
+
+## The control plane before version 0.1
+
+`ebb lab swarm` runs three controllers, the relays, and real client and gate sessions on one machine: here a 32-core AMD EPYC VM, on loopback, without TLS.
+Clients decide and report 180,000 requests a second, and no extra work is done. There are 3,000 gates, 600 of them replicas with heartbeats. Each figure is from one run, with `--steady` at 1 to 6 s.
+**They are from before version 0.1.** Relays then did no dispatching, and their heartbeats to clients were slower or absent. [Speed](../docs/speed.md#the-dispatcher) has what dispatching adds.
+
+| | `ebb lab swarm` (10,000 clients, 7 relays) | `--clients 100000 --relays 13` |
+|---|---|---|
+| Leader | 0.18 cores, 70 MB | 0.19 cores, 71 MB |
+| Relays, per 10,000 peers | 2.7 cores, 480 MB | 1.04 cores, 290 MB |
+| From a cold start until all hold leases | 0.5 s | 6.4 s |
+| All replicas killed: news p50, p99 | 38 ms, 83 ms | 185 ms, 450 ms |
+| All replicas frozen: news p50, p99 | 88 ms, 150 ms | not measured |
+| Leader killed: until every relay has renewed | 0.44 s | not measured |
+| Relay frozen: until its last client has renewed at another | 0.89 s | 2.4 s, just after a mass reclaim |
+| Controllers killed: until the last lease ends | 4.4 s | not measured |
+| Whole control plane restarted: until all hold leases; overshoot | 1.0 s; 1.02 | 7.6 s; 1.13 |
+
+- A relay's CPU goes on waking for each message: 42 µs on a relay of 8,000 peers, and 64 µs on one of 2,000 (`--clients 30000`). At 10,000 clients most messages are the replicas' heartbeats.
+- Through the loss of a relay under 10,000 clients, the share of requests attempting extra work stayed at 35 to 36%.
+- News p99 is under 100 ms only up to about 10,000 clients on this machine: with `--clients 20000` it is 126 ms. At 100,000 it has [varied from 450 to 900 ms](news-without-a-leader.md#news-at-100000-clients).
+- The 100,000 clients take 14 of the machine's cores, and their relays 10, when nothing is happening, and all of them during a push, so the figures for news at that size are mostly of the machine.
+  The restart at that size shared the machine with other work, and leases had already lapsed for want of CPU before it. Give controllers and relays cores of their own.
+
+## Pushes and failover in 0.4
+
+The loss of a gate that clients were told of is pushed to the cell's clients, and any loss to all clients if the pool has shrunk by 5%. A gate that comes back is pushed too, if the relay is not busy pushing.
+A relay may push 8 times to each client and then once a second; beyond that, news goes with the renewals. After the fourth, the gap between pushes doubles, up to 100 ms, so that a loss spread over 200 ms is still pushed to its end.
+
+| Failure | The peer moves |
+|---|---|
+| The connection closes | Within 50 ms |
+| No answer | 300 ms after a renewal, or 1 s for a client of a relay with over 1,000 clients. Longer after slow answers, or timeouts on connections under 4 s old, and never while frames lie unread in its own socket |
+| No frame at all from such a large relay, which sends a heartbeat after 500 ms of quiet | 800 ms after the last one. Longer if it has lately been slow |
+| The relay answers, but cannot reach the leader | When the lease falls under 2.2 s, again after 1 s if there is a third relay, and then every 2 to 6 s until a relay has one to give. From the third move on, a client first waits up to 70 s for the answers to its records |
+| The relay answers, but cannot reach the ledger | At the first failed record after 5 to 10 s of failures, so 8 to 14 s after the last acknowledgement. The wait doubles with each such move, up to 1 to 2 minutes, until a record gets through. A relay also says so in its first grant. The client then passes over up to two more such relays, or turns straight back if it has only returned to its first |

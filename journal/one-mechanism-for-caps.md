@@ -59,3 +59,10 @@ At 4 draws a second, prices thin the attempts at random, and gaps of 1.7 to 2.3 
 In the simulator (three pairs, with the other changes of the same commit), `dispatcher-faults` went from 0.606 to 0.624 and `steady` from 0.639 to 0.647. `tight-cap` did not gain: 0.740 before, and 0.737 after.
 
 **Versions.** A dispatcher of 0.3 leaves draws to gates, and so does any dispatcher under a leader of 0.3. Gates therefore keep their buckets. A gate that sees draws asks for a slice, and gets it from the same total as the relays.
+
+## How draws are counted
+
+A dispatcher sets a plan's declared draws aside when it admits the plan, and a call's draws when it sends the call. Each counts until a second after it ends. For each plan and pool the greater of the two sums counts, and the total stays within the relay's slice.
+A call that a handler forwards through another relay than the plan's is counted at both, unless that relay has admitted as much of the same plan.
+
+The leader counts a slice until the relay has applied a later grant or the grant has run out, and the draws made under it for a second more. A cut thus comes before the raise that it pays for. Large shifts go in steps, which leave three quarters of the cap in force. What is moving comes out of the short-lived parts described below, so an election during a shift still leaves 70%.
