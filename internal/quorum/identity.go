@@ -19,6 +19,12 @@ func (n *Node) ID() identity.Group { return *n.peers.group.Load() }
 // History returns the number of the node's history, by which callers of version 0.3 tell groups apart, or zero if it has no seat.
 func (n *Node) History() uint64 { return n.seated().GetCluster() }
 
+// FoundedWithID reports whether the group was created by version 0.4 or later. Its first fork then only names it.
+func (n *Node) FoundedWithID() bool {
+	forks := n.seated().GetForks()
+	return len(forks) > 0 && forks[0].End == nil
+}
+
 // Claim says where the node's group is and has been.
 func (n *Node) Claim() identity.Claim { return identity.ClaimOf(n.cfg.Group, n.seated()) }
 

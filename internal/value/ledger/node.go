@@ -57,7 +57,6 @@ type Node struct {
 	reporting *semaphore.Weighted // Reports that are being made.
 	scans     atomic.Int64        // In progress.
 	taught    atomic.Uint64       // How many batches have come with a key.
-	ledEmpty  atomic.Bool         // This node led the ledger before it had any record.
 	versions  versions
 	upkeep    upkeep
 

@@ -56,9 +56,6 @@ func (s service) writable() error {
 }
 
 func (s service) propose(ctx context.Context, proposal []byte) ([]byte, error) {
-	if s.machine.meta.Load().Entries == 0 {
-		s.ledEmpty.Store(true)
-	}
 	result, err := s.group.Propose(ctx, proposal)
 	if errors.Is(err, quorum.ErrTooLarge) {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
@@ -83,7 +80,7 @@ func (s service) Estimate(ctx context.Context, request *ebbv1.EstimateRequest) (
 	estimates := s.machine.estimator(request.MissingIsZero).Estimates()
 	s.machine.useNamed(estimates, request.Uses)
 	estimates.PrunedBefore = s.machine.forgottenBefore()
-	if estimates.SharesControls = s.upgraded(); !estimates.SharesControls && s.ledEmpty.Load() {
+	if estimates.SharesControls = s.upgraded(); !estimates.SharesControls && s.group.FoundedWithID() {
 		estimates.SharesControls, _ = s.upgrade(ctx) // A new cluster has no version to go back to. The next call tries again.
 	}
 	return estimates, nil

@@ -5,16 +5,14 @@ import (
 	"time"
 )
 
-func TestOnlyANewLedgerLeavesTheOldFormatToShareControls(t *testing.T) {
+// The rolling upgrade in cmd/ebb checks that a ledger of 0.3 keeps its format.
+func TestANewLedgerLeavesTheOldFormatToShareControls(t *testing.T) {
 	t.Parallel()
-	for _, isNew := range []bool{true, false} {
-		c := newCluster(t, 1)
-		if c.send(newSource(1).entries(10, time.Now())); !isNew {
-			c.powerOff(0)
-			c.start(0)
-		}
-		if shares := must(c.client.Estimates(patient(t), false)).SharesControls; shares != isNew || c.hosts[0].node.upgraded() != isNew {
-			t.Errorf("new is %v, and sharing %v", isNew, shares)
-		}
+	c := newCluster(t, 1)
+	c.send(newSource(1).entries(10, time.Now()))
+	c.powerOff(0)
+	c.start(0)
+	if shares := must(c.client.Estimates(patient(t), false)).SharesControls; !shares || !c.hosts[0].node.upgraded() {
+		t.Errorf("sharing is %v, and the new format %v", shares, c.hosts[0].node.upgraded())
 	}
 }
