@@ -989,7 +989,9 @@ type ShardCount struct {
 	Requests uint64                 `protobuf:"varint,2,opt,name=requests,proto3" json:"requests,omitempty"`
 	// Entry i counts the baselines that took longer than choose.TailMarks[i] times
 	// their endpoint's safe cutoff.
-	Over          []uint64 `protobuf:"varint,3,rep,packed,name=over,proto3" json:"over,omitempty"`
+	Over []uint64 `protobuf:"varint,3,rep,packed,name=over,proto3" json:"over,omitempty"`
+	// Further requests, whose endpoints have no safe cutoff.
+	Untimed       uint64 `protobuf:"varint,4,opt,name=untimed,proto3" json:"untimed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1043,6 +1045,13 @@ func (x *ShardCount) GetOver() []uint64 {
 		return x.Over
 	}
 	return nil
+}
+
+func (x *ShardCount) GetUntimed() uint64 {
+	if x != nil {
+		return x.Untimed
+	}
+	return 0
 }
 
 // GateUse accounts for core time, in seconds.
@@ -2080,12 +2089,13 @@ const file_ebb_v1_report_proto_rawDesc = "" +
 	"\x05class\x18\x02 \x01(\rR\x05class\x12\x1a\n" +
 	"\bfinished\x18\x03 \x01(\x04R\bfinished\x12\x12\n" +
 	"\x04late\x18\x04 \x01(\x04R\x04late\x12\x18\n" +
-	"\arefused\x18\x05 \x01(\x04R\arefused\"P\n" +
+	"\arefused\x18\x05 \x01(\x04R\arefused\"j\n" +
 	"\n" +
 	"ShardCount\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\brequests\x18\x02 \x01(\x04R\brequests\x12\x12\n" +
-	"\x04over\x18\x03 \x03(\x04R\x04over\"\x86\x02\n" +
+	"\x04over\x18\x03 \x03(\x04R\x04over\x12\x18\n" +
+	"\auntimed\x18\x04 \x01(\x04R\auntimed\"\x86\x02\n" +
 	"\aGateUse\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\x01R\x05total\x12\x1a\n" +
 	"\bbaseline\x18\x02 \x01(\x01R\bbaseline\x12\x16\n" +
