@@ -63,9 +63,6 @@ func startDrivers(t testing.TB, relay string, agent func() string) map[string]dr
 		t.Fatalf("javac: %v: %s", err, said)
 	}
 	drivers["java"] = programDriver(t, env(), needProgram(t, "java"), "-cp", classes, "io.github.lanternfeed.ebb.Conformance")
-	for _, drive := range drivers { // A driver's own start is no part of any request.
-		drive("broken", "first:0:0")
-	}
 	return drivers
 }
 

@@ -199,6 +199,9 @@ func TestEveryClientConforms(t *testing.T) {
 	agentArgs := []string{"agent", "--relay", s.at.Relay, "--listen", agentAddr, "--http", freeAddr()}
 	agent := spawnEbb(t, agentArgs...)
 	s.drivers = startDrivers(t, s.at.Relay, func() string { return agentAddr })
+	for client := range s.drivers { // A cold first request is checked as any other, and waits for its driver's start.
+		s.ask(client, "grpc", "cold")
+	}
 	const ms = time.Millisecond
 	model := s.startGate("model", "", ms)
 	s.startGate("web", "", ms)
