@@ -93,6 +93,7 @@ func TestAModelThatAnswers404ReadsAsThat(t *testing.T) {
 }
 
 func TestAGateThatNoDispatcherReachesIsExplained(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	pilot := startPilot(t, writeFile(t, "ebb.yaml", modelConfig), transport.Config{})
 	g := must(gate.New(gate.Config{Pool: "model", Slots: 4, Advertise: freeAddr(), Relays: []string{pilot.Relay}, Logger: quiet}))

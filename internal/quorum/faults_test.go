@@ -45,6 +45,7 @@ func TestPowerLossOfEveryNode(t *testing.T) {
 }
 
 func TestFailingDisksAcknowledgeNothingAndRecover(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	test := func(size int, pick func(*cluster) []*host) func(*testing.T) {
 		return func(t *testing.T) {
@@ -81,6 +82,7 @@ func TestFailingDisksAcknowledgeNothingAndRecover(t *testing.T) {
 
 // The process remembers what it has promised, so a disk that recovers need not wait for a dead peer.
 func TestDiskRecoversWhileAPeerIsDead(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	c := startCluster(t, 3)
 	kill(c.hosts[0])
@@ -162,6 +164,7 @@ func TestCutOffLeaderConfirmsAndAcknowledgesNothing(t *testing.T) {
 
 // gRPC waits for the reader to notice a failed write, whatever the call's context says.
 func TestConnectionsThatFailOnlyWritesAreReplaced(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	var generation atomic.Int64
 	c := startCluster(t, 3, func(cfg *Config) {

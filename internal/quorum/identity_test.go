@@ -216,6 +216,7 @@ func givesWayToARebuild(t *testing.T, overrides int) {
 }
 
 func TestARetiredGroupTakesNoWriteAndCanStillBeRead(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	c := startCluster(t, 3)
 	away := c.except(c.leader())[0]

@@ -151,6 +151,7 @@ func TestAPairIsAddedToAFinishedRun(t *testing.T) {
 const labOutVar = "EBB_TEST_LAB_OUT"
 
 func TestNoProcessOutlivesAKilledLab(t *testing.T) {
+	slowtest.Sweep(t)
 	if out := os.Getenv(labOutVar); out != "" {
 		s := parse(t, "duration_s: 120"+gentle+"events: [{at_s: 0, kind: stall, target: [opportunistic, relay]}]")
 		_, err := Run(context.Background(), Options{

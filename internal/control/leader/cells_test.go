@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/control/cells"
 	"github.com/lanternfeed/ebb/internal/control/directory"
 	"github.com/lanternfeed/ebb/internal/control/renew"
@@ -22,6 +23,7 @@ func (f *fleet) dispatch(r *relay, load float64) {
 }
 
 func TestCellsFormAndOutliveLeadersAndRelays(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	const count = 4
 	f := newFleet(t, 1, true)

@@ -73,6 +73,7 @@ func TestASteadyEndpointDoesNotHideAnothersBursts(t *testing.T) {
 }
 
 func TestAHarmlessPlanGrowsThroughBurstsThatOthersHide(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	w := newTwoServices(t, 400, 2000)
 	for range 8 {
@@ -82,6 +83,7 @@ func TestAHarmlessPlanGrowsThroughBurstsThatOthersHide(t *testing.T) {
 }
 
 func TestAPlanThatIsHeldBackInItsBurstsHoldsNoSteadyPlanToThem(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	w := newTwoServices(t, 800, 300)
 	w.cfg = w.parse(noLevers + "plans: {big: {uses: {spot: 1ms}, mode: live}, steady: {uses: {spot: 1ms}, mode: live}}")

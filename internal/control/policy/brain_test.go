@@ -88,6 +88,7 @@ func TestOneSeedGivesOneResult(t *testing.T) {
 }
 
 func TestIdenticalRequestsWithNoHintsStillFit(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	w := newWorld(t, twoLevers)
 	w.brain.tickAt, w.hints = mono.Time(time.Hour), nil
@@ -138,6 +139,7 @@ func TestAShortStallCostsLittleMoreThanItself(t *testing.T) {
 }
 
 func TestHotShardAndRisingCost(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	w := settled(t, twoLevers)
 	w.factor["join"] = 3
@@ -190,6 +192,7 @@ func TestCapLimitAndStop(t *testing.T) {
 }
 
 func TestReconnectDoesNotOvershoot(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	w := settled(t, twoLevers)
 	full := w.run(4 * second)["attempts"]

@@ -33,6 +33,7 @@ func (w *world) badSeconds(seconds int) (bad float64) {
 }
 
 func TestAPlanThatMakesBaselinesFailIsHeldBack(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	w := growing(t)
 	w.rate = 300

@@ -61,6 +61,7 @@ func TestFailuresThatOlderClientsReportBringACut(t *testing.T) {
 }
 
 func TestOlderClientsAreHeldBackForAQueueAtOneOfTwoEndpoints(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	w := growing(t)
 	w.rate, w.olderReports = 120, true

@@ -93,6 +93,7 @@ func TestAHiccupThatRecursDoesNotHoldAPlanDownForGood(t *testing.T) {
 }
 
 func TestTopBiddersThatCannotRunDoNotKeepTheRestOut(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	w := growing(t)
 	w.rate, w.hints["rich"]["big"] = 340, 200

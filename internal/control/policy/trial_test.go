@@ -143,6 +143,7 @@ func TestAShardInAnotherLetterCaseIsPointedOut(t *testing.T) {
 }
 
 func TestABiasedEstimateSteersNothing(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	for _, c := range []struct {
 		bias    pb.Bias

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 )
 
 const ms, tick = time.Millisecond, 50 * time.Microsecond
@@ -126,6 +127,7 @@ func TestAServerWithAWorkerForEachSlotIsLeftAlone(t *testing.T) {
 }
 
 func TestAServerThatChangesIsFollowed(t *testing.T) {
+	slowtest.Sweep(t)
 	b := newBench(build{}, 32, 1)
 	for _, b.build = range []build{{1, 4, 10 * ms, ms}, {3, 4, 10 * ms, ms}, {1, 4, 10 * ms, ms}, {1, 8, 10 * ms, ms}, {1, 2, 10 * ms, ms}} {
 		if b.serve(6000); !b.Known() || b.Workers() != b.workers || b.shape.size != b.size {

@@ -166,6 +166,7 @@ func TestANearlyFullLedgerRefusesAndRecovers(t *testing.T) {
 }
 
 func TestFullNodesAreCountedByTheRosterAndNotByTheFlags(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	c, ctx := newCluster(t, 3), patient(t)
 	c.awaitVoters()
@@ -186,6 +187,7 @@ func TestFullNodesAreCountedByTheRosterAndNotByTheFlags(t *testing.T) {
 }
 
 func TestALeaderThatAloneIsShortOfRoomHandsOver(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	c, s := newCluster(t, 3), newSource(1)
 	c.awaitVoters()
@@ -196,6 +198,7 @@ func TestALeaderThatAloneIsShortOfRoomHandsOver(t *testing.T) {
 }
 
 func TestRecordsDoNotUseUpTheReserveOfANodeThatTheMajorityNeeds(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	c, ctx := newCluster(t, 3, func(cfg *Config) { cfg.maxBallast, cfg.ReserveBytes = 100<<20, 50<<30-1 }), patient(t)
 	c.awaitVoters()
