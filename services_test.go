@@ -97,7 +97,10 @@ func TestServicesShareAPoolAndOnePlanOrZoneStopsAlone(t *testing.T) {
 			check(nil, err)
 			defer op.Close()
 			check(op.StopIn(t.Context(), admin.Author{}, scope))
-			check(op.AwaitStopIn(t.Context(), scope, nil))
+			confirmed, err := op.AwaitStopIn(t.Context(), scope, nil)
+			if check(nil, err); scope.Zone != "" && confirmed.GetGates() != 1 {
+				t.Errorf("the zone has one gate, and the confirmation is %v", confirmed)
+			}
 			runs, eastCalls := stopped.runs.Load(), calls[0].Load()
 			check(op.Apply(t.Context(), admin.Author{}, []byte(config+"# again\n")))
 			check(op.Resume(t.Context(), admin.Author{}))

@@ -112,6 +112,9 @@ func (c *configApplyCmd) preview(ctx context.Context, out *console, text []byte)
 		if err != nil && status.Code(err) != codes.NotFound {
 			return err
 		}
+		if c.After != nil && *c.After != current.GetNumber() {
+			return status.Errorf(codes.InvalidArgument, "it would be refused, because the configuration in force is that of change %d, and not %d; `ebb config history` lists the changes", current.GetNumber(), *c.After)
+		}
 		differences := config.Changes(current.GetConfig(), config.Stored(text))
 		return out.print(previewedConfig{current.GetNumber(), differences}, func(w io.Writer) {
 			fmt.Fprintln(w, "Nothing was applied. Against the configuration in force:")

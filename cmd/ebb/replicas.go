@@ -26,7 +26,7 @@ func (c *replicasCmd) Run(ctx context.Context, out *console) error {
 		if err != nil {
 			return err
 		}
-		pools, all := replicaPools(status.GetPolicy()), advice.Merge(status.GetPolicy().GetAdvice())
+		pools, all := replicaPools(status.GetPolicy()), advice.Sorted(status.GetPolicy().GetAdvice())
 		if pool := spelling.Key(c.Pool); pool != "" {
 			if !slices.Contains(pools, pool) {
 				return fmt.Errorf("there is no opportunistic pool %q; the configuration has %s", c.Pool, cmp.Or(strings.Join(pools, ", "), "none"))
@@ -38,7 +38,7 @@ func (c *replicasCmd) Run(ctx context.Context, out *console) error {
 			case len(pools) == 0:
 				fmt.Fprintln(w, "The configuration has no opportunistic pool.")
 			case len(all) == 0:
-				fmt.Fprintln(w, "There is no advice yet. It takes about 10 s of requests while extra work is allowed.")
+				fmt.Fprintln(w, "There is no advice yet. It takes about 10 s of requests while extra work is allowed and no plan is stopped.")
 			default:
 				fmt.Fprintln(w, "Advised cores earn more than they cost. With no cost_per_hour or no worth, they are what all demand would fill.")
 			}

@@ -17,19 +17,23 @@ import (
 
 // scopeFlags narrow a change. They are pointers so that an empty name, as from an unset variable, does not mean everything.
 type scopeFlags struct {
-	Plan *string `xor:"scope" placeholder:"NAME" help:"Only this plan."`
-	Zone *string `xor:"scope" placeholder:"NAME" help:"Only the clients and gates that state this zone."`
+	Plan   *string `xor:"scope" placeholder:"NAME" help:"Only this plan."`
+	Zone   *string `xor:"scope" placeholder:"NAME" help:"Only the clients and gates that state this zone."`
+	Unseen bool    `help:"Accept a zone that the cluster does not see now, because it is down or cut off."`
 }
 
 func (f scopeFlags) Validate() error {
-	if in := f.scope(); (f.Plan != nil || f.Zone != nil) && in == (admin.Scope{}) {
+	if in := f.scope(); (f.Plan != nil || f.Zone != nil) && in.Plan+in.Zone == "" {
 		return errors.New("--plan or --zone needs a name")
+	}
+	if f.Unseen && f.Zone == nil {
+		return errors.New("--unseen needs --zone")
 	}
 	return nil
 }
 
 func (f scopeFlags) scope() admin.Scope {
-	return admin.Scope{Plan: strings.TrimSpace(*cmp.Or(f.Plan, new(""))), Zone: strings.TrimSpace(*cmp.Or(f.Zone, new("")))}
+	return admin.Scope{Plan: strings.TrimSpace(*cmp.Or(f.Plan, new(""))), Zone: strings.TrimSpace(*cmp.Or(f.Zone, new(""))), Unseen: f.Unseen}
 }
 
 type stopCmd struct {

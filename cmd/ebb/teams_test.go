@@ -27,6 +27,10 @@ func TestAnOperatorStopsAndLimitsOnePlan(t *testing.T) {
 	run(0, "The plan better is limited to 20%", "status", "--service", "feed")
 	run(exitBadInput, `no service "fed"; the configuration has feed`, "status", "--service", "fed")
 	run(0, "plan better stopped", "config", "history")
+	run(exitBadInput, "add --unseen", "stop", "--zone", "east")
+	run(exitBadInput, "needs --zone", "stop", "--unseen")
+	run(0, "until `ebb resume --zone east`", "stop", "--zone", "east", "--unseen")
+	run(0, "zone east resumed", "resume", "--zone", "east")
 }
 
 func TestApplyAfterRefusesToOverwriteAnUnseenChange(t *testing.T) {
@@ -42,5 +46,7 @@ func TestApplyAfterRefusesToOverwriteAnUnseenChange(t *testing.T) {
 	apply(exitBadInput, `change 2, by "first team" (""). Since change 1: ~ caps.rows: 1/s -> 2/s`, "caps: {rows: 3/s}", "--after", "1")
 	apply(exitBadInput, "nothing was applied", "caps: {rows: 3/s}", "--after", "0")
 	apply(exitBadInput, "change 3 did not set a configuration", "caps: {rows: 3/s}", "--after", "3")
+	apply(exitBadInput, "would be refused", "caps: {rows: 3/s}", "--after", "1", "--dry-run")
+	apply(0, "Nothing was applied", "caps: {rows: 3/s}", "--after", "2", "--dry-run")
 	apply(0, "2/s -> 3/s", "caps: {rows: 3/s}", "--after", "2")
 }

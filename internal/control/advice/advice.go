@@ -29,6 +29,8 @@ type Pool struct {
 	CoreShare float64
 	// CostPerHour is that of a core, in the unit of value. Zero asks for enough cores for all demand.
 	CostPerHour float64
+	// Held says that a stop hides some of the demand. The advice then does not fall, and if there is none yet, there stays none.
+	Held bool
 }
 
 // zone is one zone's demand, and the advice for it.

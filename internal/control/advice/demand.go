@@ -36,8 +36,9 @@ type Demand struct {
 	pool  Pool
 	zones map[string]*zone
 	all   market.Curve
-	draws int
-	drawn mono.Time
+	// trusted counts the draws that were not Held.
+	draws, trusted int
+	drawn          mono.Time
 }
 
 // Due reports whether it is time to Learn, and how often that has been done.
@@ -47,21 +48,16 @@ func (d *Demand) Due(now mono.Time) (due bool, turn int) {
 
 // Learn takes a sample of each zone that has requests.
 func (d *Demand) Learn(now mono.Time, p Pool, samples []Sample) {
-	if d.zones == nil {
-		d.zones = map[string]*zone{}
+	if d.draws++; !p.Held {
+		d.trusted++
 	}
-	d.draws++
 	p.Spare = max(p.Spare, leastSpare)
 	weight := max(2/float64(d.draws+1), leastWeight)
 	keepRate := min(math.Exp(-now.Sub(d.drawn).Seconds()/rateMemory.Seconds()), 1-weight)
 	d.pool, d.drawn, d.all = p, now, nil
 	rates := map[string]float64{}
 	for n, s := range samples {
-		z := d.zones[s.Zone]
-		if z == nil {
-			z = &zone{lowSince: now}
-			d.zones[s.Zone] = z
-		}
+		z := d.zone(now, s.Zone)
 		for i, c := range s.Curves {
 			if z.rate > 0 && (i == 0 || len(z.curves) == len(s.Curves)) && z.curves[i].Wanted() > 0 && c.Wanted() > 0 {
 				s.Curves[i].Curve = z.curves[i].Toward(c.Curve, weight)
@@ -71,9 +67,30 @@ func (d *Demand) Learn(now mono.Time, p Pool, samples []Sample) {
 		rates[s.Zone] = s.Rate + (z.rate-s.Rate)*keepRate
 		d.all = d.all.Toward(z.curves[0].Curve, 1/float64(n+1))
 	}
+	d.advise(now, rates)
+}
+
+func (d *Demand) zone(now mono.Time, name string) *zone {
+	if d.zones == nil {
+		d.zones = map[string]*zone{}
+	}
+	if d.zones[name] == nil {
+		d.zones[name] = &zone{lowSince: now}
+	}
+	return d.zones[name]
+}
+
+func (d *Demand) known() bool { return d.trusted >= leastDraws }
+
+// advise gives each zone its rate of requests, and moves its advice.
+func (d *Demand) advise(now mono.Time, rates map[string]float64) {
 	maps.DeleteFunc(d.zones, func(name string, z *zone) bool {
-		if z.rate = rates[name]; d.draws >= leastDraws {
-			z.follow(now, z.best(p))
+		if z.rate = rates[name]; d.known() {
+			best := z.best(d.pool)
+			if d.pool.Held {
+				best = max(best, z.advised)
+			}
+			z.follow(now, best)
 		}
 		return z.rate == 0 && z.advised == 0
 	})
@@ -84,7 +101,7 @@ func (d *Demand) PerRequest() market.Curve { return d.all }
 
 // Advice returns that for each zone, without its pool or its present cores. It reports false while it is too early to say.
 func (d *Demand) Advice() (all []*pb.Advice, known bool) {
-	if d.draws < leastDraws {
+	if !d.known() {
 		return nil, false
 	}
 	for _, name := range slices.Sorted(maps.Keys(d.zones)) {

@@ -150,7 +150,8 @@ func (d *dealer) quote(p *party) {
 
 // slope is what each of so many more cores, or fewer, is worth to a party.
 func (d *dealer) slope(p *party, cores float64) float64 {
-	return (d.Values.of(p.cores+cores, p.wanted) - d.Values.of(p.cores, p.wanted)) / cores
+	usable := d.Allowed.in(p.Zone)
+	return (d.Values.of(usable*(p.cores+cores), p.wanted) - d.Values.of(usable*p.cores, p.wanted)) / cores
 }
 
 // neediest returns the party that would have the least of what it wants after one more loan, of those that may still borrow.

@@ -1,6 +1,7 @@
 package cells
 
 import (
+	"maps"
 	"math"
 	"slices"
 
@@ -10,7 +11,10 @@ import (
 )
 
 // Layout is what a relay knows of the formed cells. The zero value knows of none.
-type Layout struct{ zones []planned }
+type Layout struct {
+	zones   []planned
+	allowed Allowed
+}
 
 type planned struct {
 	*ebbv1.CellPlan
@@ -38,6 +42,18 @@ func (l *Layout) Follow(g *ebbv1.RelayGrant) (changed bool) {
 	return changed || !same
 }
 
+// Restrict takes the operators' stops and limits. It reports whether clients may have to move.
+func (l *Layout) Restrict(zones []*ebbv1.ZoneAllowance) (changed bool) {
+	before := l.allowed
+	l.allowed = Allowed{}
+	for _, z := range zones {
+		if l.allowed[z.GetName()] = z.GetLimit(); z.GetStopped() {
+			l.allowed[z.GetName()] = 0
+		}
+	}
+	return !maps.Equal(before, l.allowed)
+}
+
 // Place returns the name of a client's cell, unless there are no cells.
 func (l *Layout) Place(c *Client) (cell string, ok bool) {
 	if len(l.zones) == 0 {
@@ -48,14 +64,14 @@ func (l *Layout) Place(c *Client) (cell string, ok bool) {
 }
 
 // zoneOf puts a client in the zone that it states. One that states none, or a zone with no cells,
-// draws a zone in proportion to its cores, by weighted rendezvous hashing.
+// draws a zone in proportion to the cores that may be used there, by weighted rendezvous hashing.
 func (l *Layout) zoneOf(c *Client) (in planned) {
 	if i := slices.IndexFunc(l.zones, func(p planned) bool { return p.GetZone() == c.Zone }); i >= 0 && c.Zone != "" || len(l.zones) == 1 {
 		in = l.zones[max(i, 0)]
 	} else {
 		least := math.Inf(1)
 		for _, p := range l.zones {
-			if score := rendezvous.Score(c.place, p.GetZone(), p.cores); score <= least {
+			if score := rendezvous.Score(c.place, p.GetZone(), p.cores*l.allowed.in(p.GetZone())); score <= least {
 				in, least = p, score
 			}
 		}

@@ -177,3 +177,23 @@ func TestAZoneWithFewRequestsAndNoGatesSharesAReplica(t *testing.T) {
 	l.expect(t, "c", "replica", "a")
 	l.expectReplicas(t, zoneC, 0.5, 0.5)
 }
+
+func TestLoansGoByWhatStopsAndLimitsLeaveOfAReplica(t *testing.T) {
+	for _, c := range []struct {
+		allowed     Allowed
+		least, most float64
+	}{
+		{Allowed{"a": 0.9}, 20, 32},
+		{Allowed{"a": 0.1}, 0, 2},
+		{Allowed{"a": 0}, 0, 0},
+		{Allowed{"b": 0}, 0, 0},
+	} {
+		l := newLenders()
+		l.place(zoneA, 0, 240)
+		l.place(zoneB, 40, 100)
+		l.run(10 * time.Second)
+		l.need.Allowed = c.allowed
+		l.run(2 * FormEvery)
+		l.expectReplicas(t, zoneA, c.least, c.most)
+	}
+}

@@ -33,8 +33,19 @@ type Need struct {
 	// BytesCost is that of a busy core in another zone, where 1 is what a core earns on average when all demand is met.
 	BytesCost float64
 	// Cutoff is the time that the requests have, and Delays what a loan has been seen to take of it.
-	Cutoff time.Duration
-	Delays map[Route]time.Duration
+	Cutoff  time.Duration
+	Delays  map[Route]time.Duration
+	Allowed Allowed
+}
+
+// Allowed has the zones that an operator has limited or stopped, with the share of a core that their requests and their gates may use.
+type Allowed map[string]float64
+
+func (a Allowed) in(zone string) float64 {
+	if share, limited := a[zone]; limited {
+		return share
+	}
+	return 1
 }
 
 // Values tabulates the share of all the value that is had from a share of the cores that demand would fill.
@@ -69,7 +80,12 @@ func (n *Need) terms(route Route) (kept, cost float64) {
 			delay = usualDelay
 		}
 	}
-	return max(1-delayCost*delay.Seconds()/n.Cutoff.Seconds(), 0), cost
+	kept = max(1-delayCost*delay.Seconds()/n.Cutoff.Seconds(), 0)
+	from, to := n.Allowed.in(route.From), n.Allowed.in(route.To)
+	if from < to { // A replica takes its zone's limit with it.
+		kept *= from / to
+	}
+	return kept, cost * min(from, to)
 }
 
 // Times returns a copy with so many times the demand.
@@ -99,7 +115,7 @@ func mergeNeeds(needs []*Need) map[string]*Need {
 			continue
 		}
 		if merged[n.Pool] == nil {
-			merged[n.Pool] = &Need{Pool: n.Pool, Delays: map[Route]time.Duration{}}
+			merged[n.Pool] = &Need{Pool: n.Pool, Delays: map[Route]time.Duration{}, Allowed: n.Allowed}
 		}
 		wanted[n.Pool] += own
 		all, weight := merged[n.Pool], own/wanted[n.Pool]

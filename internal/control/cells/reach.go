@@ -54,12 +54,30 @@ type Reach struct {
 	Cores       float64
 }
 
+// Site tells one of a pool's Reaches from the others. Its gates can stand in for each other.
+type Site struct {
+	Shard, Zone string
+	first       Place
+	others      string
+}
+
+// Site stays the same while gates come and go.
+func (r Reach) Site() Site {
+	s := Site{Shard: r.Shard, Zone: r.Zone}
+	if len(r.Serves) > 0 {
+		s.first = r.Serves[0]
+	}
+	if len(r.Serves) > 1 {
+		s.others = fmt.Sprintf("%q", r.Serves[1:])
+	}
+	return s
+}
+
 // ReachOf sums up the records by pool. It goes by where gates are, which may lag behind where the leader has put them.
 func ReachOf(records []*ebbv1.GateRecord) map[string][]Reach {
 	type key struct {
-		groupKey
-		zone, others string
-		first        Place
+		pool string
+		Site
 	}
 	reach, index := map[string][]Reach{}, map[key]int{}
 	var places []Place
@@ -68,14 +86,11 @@ func ReachOf(records []*ebbv1.GateRecord) map[string][]Reach {
 			continue
 		}
 		places = placesOf(places[:0], r)
-		k := key{groupKey: groupKey{r.GetPool(), r.GetShard()}, zone: r.GetZone(), first: places[0]}
-		if len(places) > 1 {
-			k.others = fmt.Sprintf("%q", places[1:])
-		}
+		k := key{r.GetPool(), Reach{Shard: r.GetShard(), Zone: r.GetZone(), Serves: places}.Site()}
 		i, found := index[k]
 		if !found {
 			i = len(reach[k.pool])
-			index[k], reach[k.pool] = i, append(reach[k.pool], Reach{Shard: k.shard, Zone: k.zone, Serves: slices.Clone(places)})
+			index[k], reach[k.pool] = i, append(reach[k.pool], Reach{Shard: k.Shard, Zone: k.Zone, Serves: slices.Clone(places)})
 		}
 		reach[k.pool][i].Cores += float64(r.GetCores())
 	}

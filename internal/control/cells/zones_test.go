@@ -169,3 +169,16 @@ func TestNamedCellsAreLeftAlone(t *testing.T) {
 		t.Errorf("capacity %v, and a gate of a named cell is in %v and %v", plan.Capacity, numbers, names)
 	}
 }
+
+func TestClientsThatStateNoZoneLeaveAStoppedOne(t *testing.T) {
+	r := newRegion("a", "b")
+	r.addClients("", 50)
+	r.run(10 * time.Second)
+	if !r.layout.Restrict([]*ebbv1.ZoneAllowance{{Name: "a", Stopped: true, Limit: 1}}) {
+		t.Error("a stop moves no client")
+	}
+	r.expect(t, "", "serving", "b")
+	r.expect(t, "a", "serving", "a")
+	r.layout.Restrict(nil)
+	r.expect(t, "", "serving", "a", "b")
+}

@@ -134,6 +134,16 @@ type Portion struct {
 	// Share is of the pool's spare capacity, and Shards divides it by shard.
 	Share  float64
 	Shards map[string]float64
+	// Lots make up Share.
+	Lots []Lot
+}
+
+// Lot is what a zone reaches of one site, as a share of the pool's spare capacity.
+type Lot struct {
+	cells.Site
+	Share float64
+	// Unused says that all the zone's requests are in named cells which the site does not serve.
+	Unused bool
 }
 
 // supply is some gates, and the part of them that goes to each of the zones that they serve.
@@ -165,13 +175,22 @@ func (c *Census) Divide(pool string, reach []cells.Reach, spareShare func(shard 
 	}
 	c.evenOut(supplies)
 	portions := make([]Portion, len(c.zones))
+	formed := make([]bool, len(c.zones))
+	for n, z := range c.zones {
+		for s := range z.sources {
+			formed[n] = formed[n] || s.cell == ""
+		}
+	}
 	for _, s := range supplies {
+		at := s.Site()
 		for i, n := range s.zones {
 			p, share := &portions[n], s.parts[i]*ratio(s.spare, all)
 			if p.Shards == nil {
 				p.Shards = map[string]float64{}
 			}
 			p.Cores, p.Share, p.Shards[s.Shard] = p.Cores+s.parts[i]*s.Cores, p.Share+share, p.Shards[s.Shard]+share
+			used := formed[n] || slices.ContainsFunc(s.Serves, func(p cells.Place) bool { return slices.Contains(named[p.Cell], n) })
+			p.Lots = append(p.Lots, Lot{at, share, !used})
 			if s.Zone != c.zones[n].Name {
 				p.Borrowed += s.parts[i] * s.Cores
 			}

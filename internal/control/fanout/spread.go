@@ -12,7 +12,7 @@ import (
 // spread follows the leader's plans for the clients that name no cell.
 func (r *Relay) spread(now mono.Time, g *ebbv1.RelayGrant) {
 	r.loads.Limit(float64(g.GetMeanLoad()))
-	if !r.layout.Follow(g) {
+	if restricted := r.layout.Restrict(r.delegation.GetZones()); !r.layout.Follow(g) && !restricted {
 		return
 	}
 	r.layout.Balance(now, r.placedClients())

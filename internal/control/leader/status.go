@@ -22,8 +22,11 @@ func (l *Leader) Confirmation(now mono.Time, scope *ebbv1.ConfirmRequest) *ebbv1
 		Stopped: l.settings.Stopped, AwaitsOldLeases: !p.Complete, WorkingRelays: uint32(p.WorkingRelays),
 		Gates: uint32(p.Gates), Working: uint32(p.Working), Unheard: uint32(p.Unheard),
 	}
+	inZone := func(r *ebbv1.GateRecord) bool {
+		return r.GetZone() != "" && spelling.Same(r.GetZone(), scope.GetZone())
+	}
 	for gate := range l.roll.Overrunning(now) {
-		if r := l.placements[gate].record; r != nil && (!scoped || r.GetZone() != "" && spelling.Same(r.GetZone(), scope.GetZone())) {
+		if r := l.placements[gate].record; r != nil && (!scoped || inZone(r)) {
 			c.Overrunning = append(c.Overrunning, &ebbv1.OverrunningGate{Pool: r.GetPool(), Addr: r.GetAddr()})
 		}
 	}
@@ -31,6 +34,11 @@ func (l *Leader) Confirmation(now mono.Time, scope *ebbv1.ConfirmRequest) *ebbv1
 		stop := l.settings.StopOf(scope.GetPlan(), scope.GetZone())
 		from, inTerms := l.binding[stop.GetNumber()]
 		c = &ebbv1.Confirmation{Stopped: stop != nil, AwaitsOldLeases: !p.Complete || !inTerms || now < from, Working: uint32(len(c.Overrunning)), Overrunning: c.Overrunning}
+		for _, placed := range l.placements {
+			if inZone(placed.record) {
+				c.Gates++
+			}
+		}
 	}
 	c.Confirmed = c.Stopped && c.Working+c.WorkingRelays == 0 && !c.AwaitsOldLeases
 	slices.SortFunc(c.Overrunning, func(a, b *ebbv1.OverrunningGate) int { return cmp.Compare(a.GetAddr(), b.GetAddr()) })

@@ -87,11 +87,11 @@ const finerPoints, mostPoints = 8, 32
 
 // Curves draws each zone's demand for a pool, for one request a second, whether or not there is any supply. At each
 // price the other prices are found again, since more of one pool relieves or crowds the others.
-// attempts stands in for Limits.Attempts. Each turn rests on another part of the sample.
+// zones and attempts stand in for the market's own. Each turn rests on another part of the sample.
 // The pool's stages are taken to run speedup times as fast as they do now.
-func (m *Market) Curves(pool int, attempts []float64, turn int, speedup float64) map[string]Curve {
+func (m *Market) Curves(pool int, zones []Zone, attempts []float64, turn int, speedup float64) map[string]Curve {
 	stride := max((len(m.bids)+quickSample/2)/quickSample, 1)
-	trial := m.trial(m.hastened(pool, speedup), turn%stride, stride, attempts)
+	trial := m.trial(m.hastened(pool, speedup), zones, turn%stride, stride, attempts)
 	trial.limits.Fair, trial.within = false, curveTolerance
 
 	var all Curve

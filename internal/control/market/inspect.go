@@ -20,14 +20,14 @@ func (m *Market) For(plan int) *Market {
 	}
 	terms := proto.CloneOf(m.terms)
 	terms.Plans[plan].Mode = pb.PlanMode_PLAN_MODE_LIVE
-	preview := m.trial(terms, max(len(m.bids)-quickSample, 0), 1, slices.Repeat([]float64{math.Inf(1)}, len(terms.Plans)))
+	preview := m.trial(terms, m.Zones(), max(len(m.bids)-quickSample, 0), 1, slices.Repeat([]float64{math.Inf(1)}, len(terms.Plans)))
 	preview.solve(noPool)
 	preview.demand()
 	return preview
 }
 
-// trial returns an unsolved market for the same supply, under other terms and from every stride'th offer.
-func (m *Market) trial(terms *pb.Terms, first, stride int, attempts []float64) *Market {
+// trial returns an unsolved market for some supply, under other terms and from every stride'th offer.
+func (m *Market) trial(terms *pb.Terms, zones []Zone, first, stride int, attempts []float64) *Market {
 	var offers []Offer
 	for i := first; i < len(m.bids); i += stride {
 		offers = append(offers, m.bids[i].offer)
@@ -35,7 +35,7 @@ func (m *Market) trial(terms *pb.Terms, first, stride int, attempts []float64) *
 	trial := New(terms, offers, &Market{zones: m.zones, caps: m.caps})
 	trial.limits = m.limits
 	trial.limits.Attempts = attempts
-	trial.enter(m.Zones())
+	trial.enter(zones)
 	trial.open()
 	return trial
 }

@@ -1,18 +1,45 @@
 package market
 
-// Loads returns what the present prices sell of each pool and cap, in the units of their supplies.
-func (m *Market) Loads() (pools, caps []float64) {
-	pools, caps = make([]float64, len(m.terms.Pools)), make([]float64, len(m.terms.Caps))
-	for _, z := range m.zones {
-		d := z.demand(1)
-		for i := range pools {
-			pools[i] += z.pricedLoad(&d, i)
-		}
-		for k := range caps {
-			caps[k] += m.capLoad(&d.units, k)
+import "slices"
+
+// Wanted returns the load that the n'th zone would put on a pool if that alone were free, in all and on each shard that has supply.
+func (m *Market) Wanted(n, pool int) (all float64, shards map[string]float64) {
+	free := m.zones[n].scratch()
+	free.prices[pool], free.tiers[pool] = 0, nil
+	d := free.demand(1)
+	var even float64 // This goes to other shards than the request's own.
+	for p := range m.terms.Plans {
+		uses, _ := m.compiled.Uses(p)
+		for _, u := range uses {
+			if u.Pool == pool && (u.AllShards || u.AnyShard) {
+				even += d.asked[p] * u.CostMs
+			}
 		}
 	}
-	return pools, caps
+	all, shards = free.pricedLoad(&d, pool), map[string]float64{}
+	for _, s := range free.Shards[pool] {
+		shards[s.Name] = max(all-even, 0)*s.Traffic + even/float64(len(free.Shards[pool]))
+	}
+	return all, shards
+}
+
+// WantedOfCap returns the draws a second on a cap if that alone were free.
+func (m *Market) WantedOfCap(k int) (draws float64) {
+	price := m.caps[k]
+	m.caps[k] = 0
+	for _, z := range m.zones {
+		d := z.scratch().demand(1)
+		draws += m.capLoad(&d.units, k)
+	}
+	m.caps[k] = price
+	return draws
+}
+
+// scratch returns a copy in which other prices can be tried.
+func (z *zone) scratch() *zone {
+	trial := *z
+	trial.wins = slices.Clone(z.wins)
+	return &trial
 }
 
 // MeanSize is that of the requests that could get a plan.

@@ -55,8 +55,8 @@ type Output struct {
 	Caps map[string]float64
 	// Needs is the demand for each pool of replicas, as far as it is known.
 	Needs []*cells.Need
-	// Uses has what the prices sell of each pool and cap, if the service shares any and has prices.
-	Uses map[Shared]Use
+	// Uses has what the service wants of each pool and cap, if it shares any and has prices.
+	Uses map[Shared]map[cells.Site]Use
 	// Save, if not nil, is the state to hand to a successor.
 	Save *pb.PolicyState
 }
@@ -88,6 +88,8 @@ type Brain struct {
 
 	accounts  accounts
 	drawnPool int // the last that DrawCurves looked at
+	// unlimited is the supply that the latest market would have had with no limit and no stopped zone.
+	unlimited []market.Zone
 
 	market   *market.Market // the latest; nil until there is a sample
 	handover *handover

@@ -134,7 +134,7 @@ func unchosenCauses(plan string, recent *recentEndings, shares map[cause]float64
 // endingCauses adds what befell the requests that prices did give the plan.
 func (b *Brain) endingCauses(p *plan, recent *recentEndings, shares map[cause]float64) {
 	name, refused := p.Name, refusedText
-	if b.limit < 1 { // Each gate keeps to it, so it may bind in a busy cell though prices show room.
+	if b.limited() { // Each gate keeps to it, so it may bind in a busy cell though prices show room.
 		refused = limitedText
 	}
 	if slices.ContainsFunc(b.plans, func(other *plan) bool { return other != p && b.failing(other.Name) > restsGates && sharePool(p, other) }) {
@@ -177,7 +177,7 @@ func (b *Brain) endingCauses(p *plan, recent *recentEndings, shares map[cause]fl
 			continue
 		}
 		failed -= t.Share
-		text := fmt.Sprintf("%.3g%% of the attempts that ran failed: %q.", 100*t.OfAttempts, t.Text)
+		text := fmt.Sprintf("%.3g%% of the attempts that ran to their end failed: %q.", 100*t.OfAttempts, t.Text)
 		if t.OfAttempts > restsGates {
 			text += " Gates rest after failures, so more are refused or never tried."
 		}
@@ -189,7 +189,7 @@ func (b *Brain) endingCauses(p *plan, recent *recentEndings, shares map[cause]fl
 // restsGates is about the share of failures at which a gate begins to rest.
 const restsGates = 0.25
 
-// failing is the share of a plan's attempts that have lately failed, of those that were not refused.
+// failing is the share of a plan's attempts that have lately failed, of those that were neither refused nor late.
 func (b *Brain) failing(plan string) (share float64) {
 	for _, t := range b.traffic.troubles.of(plan, 0) {
 		share += t.OfAttempts
@@ -216,6 +216,8 @@ func (b *Brain) blanketCause(p int) (cause, bool) {
 		return cause{"stop", "", "An operator has stopped all extra work. `ebb resume` lifts that."}, true
 	case b.limit == 0:
 		return cause{"limit", "", "An operator has limited extra work to 0%. `ebb limit 100%` lifts that."}, true
+	case b.isStopped(plan):
+		return cause{"limit", plan.Name, "An operator has limited the plan to 0%. `ebb limit 100% --plan %s` lifts that."}, true
 	case plan.Mode == pb.PlanMode_PLAN_MODE_OFF:
 		return cause{"mode", plan.Name, "The mode of %s is off."}, true
 	case b.traffic.idle():
@@ -264,6 +266,8 @@ func (b *Brain) causeFor(v *market.Verdict, p int) (cause, float64) {
 	name := b.plans[p].Name
 	segment, o := v.Terms, v.Option
 	switch {
+	case b.limitIn(v.Zone) == 0:
+		return b.zoneCause(v.Zone), 1
 	case v.Weighed == choose.UserHoldout:
 		return cause{"holdout", "", "These users are in the sticky holdout."}, 1
 	case v.Weighed == choose.Ceiling:
@@ -314,6 +318,7 @@ func (b *Brain) strayGate() string {
 // dearest returns the resource that makes up most of a plan's price.
 func (b *Brain) dearest(p int, zone string, item market.Item) cause {
 	pool, closed := b.pools[item.Pool], item.Closed
+	strictest := b.strictestZone(pool, zone)
 	switch {
 	case item.Toll && b.limitedTo(b.plans[p]) < b.mostAttempts(b.plans[p]):
 		return cause{"limit", b.plans[p].Name, "An operator has limited the plan. `ebb limit 100% --plan %s` lifts that."}
@@ -321,6 +326,8 @@ func (b *Brain) dearest(p int, zone string, item market.Item) cause {
 		return b.tollCause(b.plans[p].Name)
 	case item.Cap != "":
 		return cause{"cap", item.Cap, "Cap %s is used up by more valuable requests."}
+	case closed && b.limitIn(strictest) == 0, !closed && pool.booking(b.limitIn(strictest)) < pool.booking(b.limit):
+		return b.zoneCause(strictest)
 	case closed && !pool.Gated():
 		return cause{"pool", pool.Name, "Pool %s has no spare capacity, as far as the clients have reported."}
 	case closed && item.ByShard:

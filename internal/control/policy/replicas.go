@@ -13,7 +13,7 @@ import (
 
 // DrawCurves samples the demand for one pool of replicas, and reports whether any was due. It takes as long as
 // several steps of pricing. Output.Needs and the advice rest on it.
-// A stop leaves the advice as it was, since replicas are slow to come back.
+// A stop leaves the advice as it was, since replicas are slow to come back. It ignores limits, which more replicas would only undo.
 func (b *Brain) DrawCurves(now mono.Time) bool {
 	if b.allowed() == 0 || b.market == nil && !b.traffic.idle() {
 		return false
@@ -22,7 +22,8 @@ func (b *Brain) DrawCurves(now mono.Time) bool {
 		b.drawnPool = (b.drawnPool + 1) % len(b.pools)
 		p := b.pools[b.drawnPool]
 		if due, turn := p.demand.Due(now); due && p.Opportunistic {
-			facts := advice.Pool{Spare: p.spare(&p.resource) * b.allowed(), Booking: overbookOpportunistic, CoreShare: max(b.coreShare(p.Name), 1e-3)}
+			facts := advice.Pool{Spare: p.spare(&p.resource), Booking: overbookOpportunistic, CoreShare: max(b.coreShare(p.Name), 1e-3)}
+			facts.Held = slices.ContainsFunc(b.plans, b.isStopped)
 			if b.valued() {
 				facts.CostPerHour = p.CostPerHour
 			}
@@ -54,7 +55,7 @@ func (b *Brain) sampleDemand(pool, turn int) (samples []advice.Sample) {
 		samples = append(samples, advice.Sample{Zone: z.Name, Rate: z.Rate, Cells: places[z.Name]})
 	}
 	for width, speedup := range advice.Widths(p.cores/max(cellCount, 1), ratio(b.market.StageMs(pool), b.census.CallMs(p.Name))) {
-		curves := b.market.Curves(pool, attempts, turn, speedup)
+		curves := b.market.Curves(pool, b.unlimited, attempts, turn, speedup)
 		for i, s := range samples {
 			samples[i].Curves = append(s.Curves, advice.Curve{Curve: curves[s.Zone], Width: width})
 		}
@@ -62,26 +63,36 @@ func (b *Brain) sampleDemand(pool, turn int) (samples []advice.Sample) {
 	return samples
 }
 
-// advice has an entry for each zone with requests or with replicas, and at least one for each pool.
+// Demand returns what DrawCurves has learned of one of the service's pools.
+func (b *Brain) Demand(name string) *advice.Demand {
+	return &b.pools[slices.IndexFunc(b.pools, func(p *pool) bool { return p.Name == name })].demand
+}
+
 func (b *Brain) advice() (all []*pb.Advice) {
 	for _, p := range b.pools {
-		own, known := p.demand.Advice()
-		if !known {
-			continue
+		all = append(all, b.Advice(p.Name, &p.demand)...)
+	}
+	return all
+}
+
+// Advice has an entry for each zone with requests or with replicas, and at least one, unless it is too early to say.
+func (b *Brain) Advice(pool string, demand *advice.Demand) []*pb.Advice {
+	all, known := demand.Advice()
+	if !known {
+		return nil
+	}
+	for _, r := range b.reach[pool] {
+		i := slices.IndexFunc(all, func(a *pb.Advice) bool { return a.Zone == r.Zone })
+		if i < 0 {
+			i, all = len(all), append(all, &pb.Advice{Zone: r.Zone})
 		}
-		for _, r := range b.reach[p.Name] {
-			i := slices.IndexFunc(own, func(a *pb.Advice) bool { return a.Zone == r.Zone })
-			if i < 0 {
-				i, own = len(own), append(own, &pb.Advice{Zone: r.Zone})
-			}
-			own[i].Cores += r.Cores * b.coreShare(p.Name)
-		}
-		if len(own) == 0 {
-			own = append(own, &pb.Advice{})
-		}
-		for _, a := range own {
-			a.Pool, all = p.Name, append(all, a)
-		}
+		all[i].Cores += r.Cores * b.coreShare(pool)
+	}
+	if len(all) == 0 {
+		all = append(all, &pb.Advice{})
+	}
+	for _, a := range all {
+		a.Pool = pool
 	}
 	return all
 }
@@ -95,6 +106,10 @@ func (b *Brain) needs(t *pb.Terms) (needs []*cells.Need) {
 	for _, z := range b.census.Zones() {
 		rate += z.PerSecond()
 	}
+	allowed := map[string]float64{}
+	for zone := range b.limits.Zones {
+		allowed[zone] = b.limitIn(zone) / b.limit
+	}
 	for _, p := range b.pools {
 		curve := p.demand.PerRequest()
 		wanted := curve.Wanted()
@@ -107,6 +122,7 @@ func (b *Brain) needs(t *pb.Terms) (needs []*cells.Need) {
 			Values:    cells.Tabulate(func(fill float64) float64 { return curve.Value(fill*wanted) / value }),
 			BytesCost: b.cfg.CrossZoneCostPerGB * b.census.Bytes(p.Name) / 1e9 / (value / wanted), Cutoff: time.Hour,
 		}
+		n.Allowed, n.Demand = allowed, slices.DeleteFunc(n.Demand, func(w cells.Want) bool { return b.limitIn(w.Zone) == 0 })
 		for _, e := range t.Endpoints {
 			if p.weights[spelling.Key(e.Name)] > 0 {
 				n.Cutoff = min(n.Cutoff, time.Duration(max(e.CutoffUs, 1))*time.Microsecond)

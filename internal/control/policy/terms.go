@@ -29,7 +29,7 @@ func (b *Brain) price(now mono.Time) *pb.Terms {
 	for _, p := range b.plans {
 		limits.Attempts = append(limits.Attempts, b.mostAttempts(p))
 	}
-	b.clear(now, t, pools, limits)
+	b.clear(now, pools, limits)
 	b.trimShards(t)
 	attempts := b.market.Attempts()
 	for i, p := range b.plans {

@@ -21,7 +21,7 @@ const (
 // troubles is why plans have lately failed, or not been sent.
 type troubles struct {
 	causes map[troubleKey]*trouble
-	// ran counts each plan's attempts that were taken up, however they ended.
+	// ran counts each plan's attempts that ran to their end. A late one may never have begun, and says nothing of failures.
 	ran map[string]float64
 }
 
@@ -52,7 +52,7 @@ func (t *troubles) learn(elapsed time.Duration, r *pb.ClientReport) {
 		}
 	}
 	for _, e := range r.GetEndings() {
-		if reason := choose.Reason(e.Reason); reason.Attempted() && reason != choose.Refused && reason != choose.Capped && (len(t.ran) < maxTroubles || t.ran[e.Plan] > 0) {
+		if reason := choose.Reason(e.Reason); reason.Attempted() && reason != choose.Refused && reason != choose.Capped && reason != choose.Late && (len(t.ran) < maxTroubles || t.ran[e.Plan] > 0) {
 			t.ran[e.Plan] += float64(e.Count)
 		}
 	}

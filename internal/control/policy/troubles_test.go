@@ -17,8 +17,8 @@ func TestTheCommonestErrorShowsAmongUniqueOnes(t *testing.T) {
 	d := choose.Decision{Plan: &choose.Plan{Name: "deep"}, About: "deep"}
 	for round := range 100 {
 		for i := range 30 {
-			ending := [...]choose.Reason{choose.Failed, choose.Failed, choose.Failed, choose.Enhanced, choose.Refused}[i%5]
-			if client.Observe(&choose.Input{}, d, time.Millisecond, ending, 0); i%5 == 2 {
+			ending := [...]choose.Reason{choose.Failed, choose.Failed, choose.Failed, choose.Enhanced, choose.Refused, choose.Late}[i%6]
+			if client.Observe(&choose.Input{}, d, time.Millisecond, ending, 0); i%6 == 2 {
 				client.Trouble("deep", failure.Other, "404")
 			} else if ending == choose.Failed {
 				client.Trouble("deep", failure.Other, fmt.Sprint("no user ", round, i))

@@ -1,13 +1,17 @@
 package services
 
 import (
+	"slices"
+
 	"github.com/lanternfeed/ebb/internal/base/spelling"
+	"github.com/lanternfeed/ebb/internal/control/cells"
 	"github.com/lanternfeed/ebb/internal/control/policy"
 )
 
 const (
-	// A service asks for headroom times what it uses, or growth times that if its price holds demand back.
-	headroom, growth = 1.1, 2
+	// A service asks for headroom times its demand. Inside its share it asks for shareHeadroom times, which
+	// also covers overbooking, so that the refusals of a full pool do not fall on it.
+	headroom, shareHeadroom = 1.1, 1.35
 	// It asks for at least leastAsked of an equal part, so that it can start.
 	leastAsked = 0.05
 	// Up to fullSamples services each have a full sample of offers. More share that many, but have at least leastSample of one.
@@ -38,26 +42,78 @@ func (a *All) findShared() {
 func (a *All) divide() {
 	tokens := make([]ask, len(a.list))
 	for i, s := range a.list {
-		s.portion = policy.Portion{Of: map[policy.Shared]float64{}, Sample: min(max(fullSamples/float64(len(a.list)), leastSample), 1)}
+		s.portion = policy.Portion{
+			Of: map[policy.Shared]float64{}, Sites: map[policy.Shared]map[cells.Site]float64{},
+			Sample: min(max(fullSamples/float64(len(a.list)), leastSample), 1),
+		}
 		tokens[i].wants = s.Rate() / max(a.settings.Config.Measure.MaxTokensPerSecond, 1e-9)
 	}
 	for key, users := range a.users {
-		asks := make([]ask, len(users))
-		for i, s := range users {
-			use, factor := s.out.Uses[key], headroom
-			if use.Priced {
-				factor = growth
-			}
-			asks[i] = ask{wants: max(factor*use.Part, leastAsked/float64(len(users))), guaranteed: s.config.Services[0].Shares[spelling.Key(key.Pool+key.Cap)]}
-		}
-		for i, part := range split(asks) {
-			users[i].portion.Of[key] = part
-		}
+		divideSites(key, users)
 	}
 	for i, part := range split(tokens) {
 		a.list[i].portion.Tokens = part
 		a.list[i].SetPortion(a.list[i].portion)
 	}
+}
+
+// divideSites splits each site of a pool apart, among the services that reach it. So what a service
+// leaves unused in one zone, shard or cell takes nothing from its part of another.
+func divideSites(key policy.Shared, users []*service) {
+	type claims struct {
+		users []int
+		sizes []float64
+		asks  []ask
+	}
+	least, sites, overall := leastAsked/float64(len(users)), map[cells.Site]*claims{}, make([]ask, len(users))
+	parts := make([]map[cells.Site]float64, len(users))
+	for i, s := range users {
+		share := s.config.Services[0].Shares[spelling.Key(key.Pool+key.Cap)]
+		for at, use := range s.out.Uses[key] {
+			c := sites[at]
+			if c == nil {
+				c = &claims{}
+				sites[at] = c
+			}
+			wants := max(headroom*use.Wants, min(shareHeadroom*use.Wants, share), least)
+			c.users, c.sizes, c.asks = append(c.users, i), append(c.sizes, use.Size), append(c.asks, ask{wants, share})
+		}
+		parts[i] = make(map[cells.Site]float64, len(s.out.Uses[key]))
+		s.portion.Sites[key], overall[i].guaranteed = parts[i], share
+	}
+	got := make([][]float64, len(users))
+	for at, c := range sites {
+		for n, part := range split(c.asks) {
+			i := c.users[n]
+			parts[i][at], got[i] = part, append(got[i], part*c.sizes[n])
+		}
+	}
+	for i := range overall {
+		overall[i].wants = max(total(got[i]), least)
+	}
+	for i, part := range split(overall) {
+		users[i].portion.Of[key] = part
+	}
+}
+
+// total is the same in whatever order the terms come, as simulations need.
+func total(terms []float64) (sum float64) {
+	slices.Sort(terms)
+	for _, term := range terms {
+		sum += term
+	}
+	return sum
+}
+
+// partWhereShort is the service's mean part of the sites where it wants more, if there are any.
+func (s *service) partWhereShort(key policy.Shared) (part float64, short bool) {
+	var parts, sizes []float64
+	for at, use := range s.out.Uses[key] {
+		if part, ok := s.portion.Sites[key][at]; ok && part < min(use.Wants, 1-leastAsked) {
+			parts, sizes = append(parts, part*use.Size), append(sizes, use.Size)
+		}
+	}
+	return total(parts) / total(sizes), total(sizes) > 0
 }
 
 // ask is in parts of the whole. The guaranteed parts add up to at most 1.

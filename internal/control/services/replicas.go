@@ -1,11 +1,16 @@
 package services
 
 import (
+	"cmp"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/control/advice"
 	"github.com/lanternfeed/ebb/internal/control/cells"
 	"github.com/lanternfeed/ebb/internal/control/policy"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
 // drawEvery keeps demand curves to about a tenth of a core, however many services there are.
@@ -19,9 +24,40 @@ func (a *All) drawCurves(now mono.Time) {
 	a.drawnAt = now
 	for range a.list {
 		if a.drawn = (a.drawn + 1) % len(a.list); a.list[a.drawn].DrawCurves(now) {
+			a.joinDemands(now)
 			return
 		}
 	}
+}
+
+// findJoint keeps a joint demand for each pool of replicas that is shared.
+func (a *All) findJoint() {
+	before := a.joint
+	a.joint = map[string]*advice.Demand{}
+	for _, p := range a.settings.Config.Pools {
+		if p.Opportunistic && a.users[policy.Shared{Pool: p.Name}] != nil {
+			a.joint[p.Name] = cmp.Or(before[p.Name], &advice.Demand{})
+		}
+	}
+}
+
+func (a *All) joinDemands(now mono.Time) {
+	for pool, joint := range a.joint {
+		var parts []*advice.Demand
+		for _, s := range a.users[policy.Shared{Pool: pool}] {
+			parts = append(parts, s.Demand(pool))
+		}
+		joint.Join(now, parts)
+	}
+}
+
+// withJointAdvice replaces the services' own advice on the pools that they share.
+func (a *All) withJointAdvice(own []*pb.Advice) []*pb.Advice {
+	all := slices.DeleteFunc(own, func(each *pb.Advice) bool { return a.joint[each.Pool] != nil })
+	for _, pool := range slices.Sorted(maps.Keys(a.joint)) {
+		all = append(all, a.users[policy.Shared{Pool: pool}][0].Advice(pool, a.joint[pool])...)
+	}
+	return all
 }
 
 // Needs returns the services' demand for replicas. Where a pool is too small for them all, their demands are

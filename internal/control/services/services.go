@@ -14,6 +14,7 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/base/spelling"
+	"github.com/lanternfeed/ebb/internal/control/advice"
 	"github.com/lanternfeed/ebb/internal/control/cells"
 	"github.com/lanternfeed/ebb/internal/control/market"
 	"github.com/lanternfeed/ebb/internal/control/meter"
@@ -53,6 +54,8 @@ type All struct {
 	// drawn is the last service to have had its turn at drawing demand curves, at drawnAt.
 	drawn   int
 	drawnAt mono.Time
+	// joint is the demand of all services together, for each pool of replicas that they share.
+	joint map[string]*advice.Demand
 	// strays are the services that clients state and the configuration lacks, and when they last did.
 	strays map[string]mono.Time
 }
@@ -124,6 +127,7 @@ func (a *All) configure(now mono.Time, settings Settings, states map[string]*pb.
 	}
 	a.settings = settings
 	a.findShared()
+	a.findJoint()
 	a.divide()
 	if a.gates != nil {
 		a.Gates(now, a.gates)

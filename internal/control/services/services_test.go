@@ -14,6 +14,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/client/choose"
+	"github.com/lanternfeed/ebb/internal/control/cells"
 	"github.com/lanternfeed/ebb/internal/control/meter"
 	"github.com/lanternfeed/ebb/internal/control/policy"
 	"github.com/lanternfeed/ebb/internal/ops/config"
@@ -33,13 +34,13 @@ plans:
 
 // tenant is one service's clients. Its plan has the service's name.
 type tenant struct {
-	name       string
-	rate, unit float64
-	endpoints  int
-	chooser    *choose.Chooser
-	meter      *meter.Client
-	terms      *pb.Terms
-	attempts   float64 // a second, in the last run
+	name, zone, shard string
+	rate, unit        float64
+	endpoints         int
+	chooser           *choose.Chooser
+	meter             *meter.Client
+	terms             *pb.Terms
+	attempts          float64 // a second, in the last run
 }
 
 type world struct {
@@ -50,6 +51,7 @@ type world struct {
 	all      *All
 	saved    *pb.PolicyState
 	tenants  []*tenant
+	reach    []cells.Reach // where the gates are, or nil
 }
 
 func newWorld(t *testing.T, text string, names ...string) *world {
@@ -71,7 +73,15 @@ func (w *world) parse(text string) {
 
 func (w *world) run(d time.Duration) {
 	w.all.Set(w.now, w.settings)
-	w.all.Gates(w.now, []policy.Gate{{Pool: "model", Cores: cores}})
+	live := []policy.Gate{{Pool: "model", Cores: cores}}
+	if w.reach != nil {
+		live = nil
+		for _, r := range w.reach {
+			live = append(live, policy.Gate{Pool: "model", Shard: r.Shard, Cores: int(r.Cores)})
+		}
+		w.all.Reach(map[string][]cells.Reach{"model": w.reach})
+	}
+	w.all.Gates(w.now, live)
 	for _, n := range w.tenants {
 		n.attempts = 0
 	}
@@ -79,7 +89,11 @@ func (w *world) run(d time.Duration) {
 		req, gates := &pb.RelayRequest{}, meter.NewGate()
 		for _, n := range w.tenants {
 			n.attempts += w.serve(n, gates) / d.Seconds()
-			req.Services = append(req.Services, &pb.ServiceRequest{Name: n.name, Report: &pb.Report{Clients: n.meter.Drain(round)}})
+			r := n.meter.Drain(round)
+			if n.zone != "" {
+				meter.Locate(r, n.zone, "")
+			}
+			req.Services = append(req.Services, &pb.ServiceRequest{Name: n.name, Report: &pb.Report{Clients: r}})
 		}
 		req.Report = &pb.Report{Pools: []*pb.PoolReport{{Name: "model", Gates: gates.Drain(round, 0, cores*round, cores)}}}
 		w.all.Hear(w.now, req, 0)
@@ -88,17 +102,29 @@ func (w *world) run(d time.Duration) {
 			w.saved = proto.CloneOf(save)
 		}
 		for _, c := range changes {
-			if i := slices.IndexFunc(w.tenants, func(n *tenant) bool { return n.name == c.Service }); i >= 0 {
-				w.tenants[i].terms = c.Terms
-				w.tenants[i].chooser.Renew(w.now, choose.Compile(c.Terms), w.now.Add(4*time.Second))
+			for _, n := range w.tenants {
+				if n.name == c.Service {
+					n.terms = c.Terms
+					n.chooser.Renew(w.now, choose.Compile(termsIn(c.Terms, n.zone)), w.now.Add(4*time.Second))
+				}
 			}
 		}
 	}
 }
 
+func termsIn(t *pb.Terms, zone string) *pb.Terms {
+	t = proto.CloneOf(t)
+	for _, z := range t.Zones {
+		if z.Name == zone {
+			t.Pools = z.Pools
+		}
+	}
+	return t
+}
+
 func (w *world) serve(n *tenant, gates *meter.Gate) (attempts float64) {
 	for i := range int(n.rate * round.Seconds()) {
-		in := choose.Input{Endpoint: fmt.Sprint(n.name, i%n.endpoints), Hints: []choose.Hint{{Plan: n.name, Value: n.unit * w.rnd.ExpFloat64()}}}
+		in := choose.Input{Endpoint: fmt.Sprint(n.name, i%n.endpoints), Shard: n.shard, Hints: []choose.Hint{{Plan: n.name, Value: n.unit * w.rnd.ExpFloat64()}}}
 		d := n.chooser.Decide(w.now, &in, w.rnd.Uint64())
 		ending := d.Reason
 		if d.Plan != nil {

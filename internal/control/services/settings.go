@@ -54,13 +54,13 @@ func (s Settings) withoutStoppedPlans(cfg *config.Config) *config.Config {
 func (s Settings) limits() policy.Limits {
 	l := policy.Limits{Plans: map[string]float64{}, Zones: map[string]float64{}}
 	for _, c := range s.Scoped {
-		if c.Plan != "" && c.Kind == pb.ChangeKind_CHANGE_KIND_SCOPED_LIMIT {
+		if earlier, limited := l.Plans[spelling.Key(c.Plan)]; c.Plan != "" && (!limited || c.Limit < earlier) {
 			l.Plans[spelling.Key(c.Plan)] = c.Limit
 		}
 	}
 	for _, z := range s.Zones() {
 		if l.Zones[z.Name] = z.Limit; z.Stopped {
-			l.Zones[z.Name] = 0
+			l.Zones[z.Name], l.StoppedZones = 0, append(l.StoppedZones, z.Name)
 		}
 	}
 	return l

@@ -38,6 +38,9 @@ func (a *All) Status(now mono.Time, name string) (*pb.PolicyStatus, []*pb.Servic
 		}
 	}
 	all := join(each)
+	if len(described) > 1 {
+		all.Advice = a.withJointAdvice(all.Advice)
+	}
 	for _, stray := range slices.Sorted(maps.Keys(a.strays)) {
 		all.Notes = append(all.Notes, fmt.Sprintf("Clients state the service %q, which no plan names, so they count as the default service.", stray))
 	}
@@ -122,8 +125,8 @@ func (a *All) Explain(now mono.Time, plan string) (*pb.Explanation, error) {
 		e.Constraints = []*pb.Constraint{{Kind: "stop", Name: e.Plan, Share: 1, Detail: fmt.Sprintf("An operator has stopped this plan. `ebb resume --plan %s` lifts that.", e.Plan)}}
 	}
 	for _, c := range e.GetConstraints() {
-		if part, shared := s.portion.Of[sharedOf(c)]; shared && s.out.Uses[sharedOf(c)].Priced {
-			c.Detail += fmt.Sprintf(" This service has %.3g%% of it, and other services have the rest.", 100*part)
+		if part, short := s.partWhereShort(sharedOf(c)); short {
+			c.Detail += fmt.Sprintf(" This service has %.3g%% of it where it wants more, and other services have the rest.", 100*part)
 		}
 	}
 	return e, err

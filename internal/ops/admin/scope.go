@@ -19,7 +19,11 @@ import (
 const versionWait = 300 * time.Millisecond
 
 // Scope is one plan or one zone. The zero value is all extra work.
-type Scope struct{ Plan, Zone string }
+type Scope struct {
+	Plan, Zone string
+	// Unseen accepts a zone that the leader does not see now, such as one that is cut off.
+	Unseen bool
+}
 
 // StopIn is Stop for a scope. AwaitStopIn confirms it.
 func (c *Client) StopIn(ctx context.Context, by Author, in Scope) (*ebbv1.ChangeResponse, error) {
@@ -57,6 +61,9 @@ func (c *Client) changeIn(ctx context.Context, by Author, in Scope, kind ebbv1.C
 
 // checkKnown refuses a misspelt name, whose stop would be confirmed and stop nothing.
 func (c *Client) checkKnown(ctx context.Context, in Scope) error {
+	if in.Unseen {
+		return nil
+	}
 	s, err := c.Status(ctx)
 	if err != nil {
 		return err
@@ -71,14 +78,14 @@ func (c *Client) checkKnown(ctx context.Context, in Scope) error {
 	for _, c := range s.GetControls().GetScoped() {
 		plans, zones = append(plans, spelling.Key(c.GetPlan())), append(zones, spelling.Key(c.GetZone()))
 	}
-	kind, known := "plan", plans
+	kind, known, hint := "plan", plans, ""
 	if in.Plan == "" {
-		kind, known = "zone", zones
+		kind, known, hint = "zone", zones, ". If that zone is down or cut off, add --unseen"
 	}
 	slices.Sort(known)
 	known = slices.DeleteFunc(slices.Compact(known), func(name string) bool { return name == "" })
 	if name := cmp.Or(in.Plan, in.Zone); !slices.Contains(known, spelling.Key(name)) {
-		return status.Errorf(codes.NotFound, "there is no %s %q; the cluster has %s", kind, name, cmp.Or(strings.Join(known, ", "), "none"))
+		return status.Errorf(codes.NotFound, "there is no %s %q; the cluster has %s%s", kind, name, cmp.Or(strings.Join(known, ", "), "none"), hint)
 	}
 	return nil
 }

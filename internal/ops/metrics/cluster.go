@@ -98,7 +98,7 @@ func plan(s promsink.Sink, p *pb.PlanStatus) {
 	for _, t := range p.GetTroubles() {
 		failing += t.GetOfAttempts()
 	}
-	s.Gauge("ebb_plan_failing_ratio", "The share of the plan's attempts that failed, of those that were not refused.", min(failing, 1))
+	s.Gauge("ebb_plan_failing_ratio", "The share of the plan's attempts that failed, of those that were neither refused nor late.", min(failing, 1))
 	// Gauges, because a new leader resumes them from a save that is a few seconds old.
 	s.Gauge("ebb_plan_cpu_seconds", "CPU used since the plan's version was configured.", p.GetCpuHours()*secondsPerHour)
 	s.Gauge("ebb_plan_wasted_cpu_seconds", "The part of that CPU that reached no enhanced reply.", p.GetWastedCpuHours()*secondsPerHour)

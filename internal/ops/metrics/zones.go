@@ -25,7 +25,7 @@ func zonePools(sink promsink.Sink, p *pb.PolicyStatus) {
 		s.Gauge("ebb_zone_price", "Value per CPU-millisecond of the pool, for the zone's requests.", z.GetPrice())
 		s.Gauge("ebb_zone_borrowed_cores", "The pool's cores in other zones that the zone's requests use.", z.GetBorrowedCores())
 	}
-	for _, a := range advice.Merge(p.GetAdvice()) {
+	for _, a := range advice.Sorted(p.GetAdvice()) {
 		s := sink.With("pool", a.GetPool()).With("ebb_zone", a.GetZone())
 		s.Gauge("ebb_advised_cores", "The pool's cores that are worth having for the zone's requests. Scale replicas on this.", a.GetAdvisedCores())
 		s.Gauge("ebb_next_core_value", "What one more of the pool's cores in the zone would earn in an hour.", advice.NextCore(a))

@@ -121,7 +121,7 @@ func troubles(p *pb.PolicyStatus) (notes []Note) {
 			}
 		}
 		if failing >= notableTrouble {
-			notes = append(notes, Note{Bad, fmt.Sprintf("The plan %s fails in %s of the attempts that run. The commonest error is %q.",
+			notes = append(notes, Note{Bad, fmt.Sprintf("The plan %s fails in %s of the attempts that run to their end. The commonest error is %q.",
 				Printable(plan.GetName()), Percent(min(failing, 1)), commonest.GetText())})
 		}
 	}

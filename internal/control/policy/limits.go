@@ -1,0 +1,88 @@
+package policy
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/base/spelling"
+	"github.com/lanternfeed/ebb/internal/control/cells"
+)
+
+// Limits are an operator's, as shares of spare capacity, by the spelling.Key of a plan or a zone. A stop is a limit of 0.
+type Limits struct {
+	Plans, Zones map[string]float64
+	StoppedZones []string
+}
+
+// SetLimits replaces the limits on single plans and zones. It keeps the maps.
+func (b *Brain) SetLimits(now mono.Time, l Limits) {
+	b.limits = l
+	b.command(now, true)
+}
+
+// limited reports whether an operator holds back any zone's supply.
+func (b *Brain) limited() bool {
+	for _, limit := range b.limits.Zones {
+		if limit < 1 {
+			return true
+		}
+	}
+	return b.limit < 1
+}
+
+func (b *Brain) limitIn(zone string) float64 { return min(orWhole(b.limits.Zones, zone), b.limit) }
+
+// zoneAllows is what the zones' limits leave of the supply that a zone's requests get from a site. The lower of the two holds.
+func (b *Brain) zoneAllows(p *pool, zone string, at cells.Site) float64 {
+	return ratio(p.booking(min(b.limitIn(zone), b.limitIn(at.Zone))), p.booking(b.limit))
+}
+
+// liftsLimit undoes the limit on all zones.
+func (b *Brain) liftsLimit(p *pool, _ string, _ cells.Site) float64 {
+	return ratio(p.booking(1), p.booking(b.limit))
+}
+
+func (b *Brain) isStopped(p *plan) bool { return orWhole(b.limits.Plans, spelling.Key(p.Name)) == 0 }
+
+// strictestZone returns the zone with the lowest limit, of the requests' own and those of the gates that they reach.
+func (b *Brain) strictestZone(p *pool, zone string) string {
+	for _, l := range p.portions[zone].Lots {
+		if b.limitIn(l.Zone) < b.limitIn(zone) {
+			zone = l.Zone
+		}
+	}
+	return zone
+}
+
+func (b *Brain) zoneCause(zone string) cause {
+	if slices.Contains(b.limits.StoppedZones, zone) {
+		return cause{"stop", zone, "An operator has stopped extra work in this zone. `ebb resume --zone %s` lifts that."}
+	}
+	return cause{"limit", zone, fmt.Sprintf("An operator has limited extra work in this zone to %.3g%% of spare capacity. `ebb limit 100%% --zone %%s` lifts that.", 100*b.limitIn(zone))}
+}
+
+// limitedTo is the most attempts a second that keep a plan within the operator's limit on it, in each of its pools.
+func (b *Brain) limitedTo(p *plan) float64 {
+	most := math.Inf(1)
+	limit, limited := b.limits.Plans[spelling.Key(p.Name)]
+	if !limited {
+		return most
+	}
+	for _, stage := range p.Stages {
+		var spareMs, costMs float64
+		for _, on := range b.pools {
+			if on.Name == stage.Pool || on.Name == stage.Or {
+				spareMs += on.cores * on.spare(&on.resource) * 1e3
+			}
+		}
+		for j, other := range p.Stages {
+			if other.Pool == stage.Pool {
+				costMs += p.costMs(j) * b.market.MeanSize()
+			}
+		}
+		most = min(most, max(limit*ratio(spareMs, costMs), 1e-9))
+	}
+	return most
+}

@@ -1,0 +1,155 @@
+package services
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
+	"github.com/lanternfeed/ebb/internal/control/advice"
+	"github.com/lanternfeed/ebb/internal/control/cells"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+func gatesIn(zone, serves string) cells.Reach {
+	return cells.Reach{Zone: zone, Serves: []cells.Place{{Zone: serves}}, Cores: 1}
+}
+
+func (w *world) scope(changes ...*pb.LoggedChange) {
+	for i, c := range changes {
+		c.Number = uint64(w.now) + uint64(i)
+	}
+	w.settings.Scoped = changes
+}
+
+func stopOf(plan, zone string) *pb.LoggedChange {
+	return &pb.LoggedChange{Kind: pb.ChangeKind_CHANGE_KIND_SCOPED_STOP, Plan: plan, Zone: zone}
+}
+
+func limitOf(plan, zone string, limit float64) *pb.LoggedChange {
+	return &pb.LoggedChange{Kind: pb.ChangeKind_CHANGE_KIND_SCOPED_LIMIT, Plan: plan, Zone: zone, Limit: limit}
+}
+
+func TestAShareHoldsInEachZoneAndShardHoweverUnevenTheTraffic(t *testing.T) {
+	for _, sharded := range []bool{false, true} {
+		t.Run(fmt.Sprint("sharded=", sharded), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, fmt.Sprintf(`
+pools: {model: {kind: opportunistic, sharded: %v}}
+plans:
+  a: {service: a, uses: {model: 20ms}, mode: live}
+  b: {service: b, uses: {model: 20ms}, mode: live}
+services: {a: {shares: {model: 70%%}}}`, sharded), "a", "a", "a", "a", "b", "b", "b", "b")
+			for i, n := range w.tenants {
+				if n.rate = 200; i > 0 && i < 4 {
+					n.rate = 4
+				}
+				if n.zone = fmt.Sprint(i % 4); sharded {
+					n.zone, n.shard = "z", n.zone
+				}
+				if at := gatesIn(n.zone, n.zone); i < 4 {
+					at.Shard = n.shard
+					w.reach = append(w.reach, at)
+				}
+			}
+			w.settle(50 * time.Second)
+			used := func(i int) float64 { return w.tenants[i].attempts * cost.Seconds() }
+			if used(0) < 0.68 || used(4) < 0.25 || used(4) > 0.45 || used(5) < 0.85 {
+				t.Errorf("where both are busy they use %.2f and %.2f, and elsewhere the second uses %.2f", used(0), used(4), used(5))
+			}
+		})
+	}
+}
+
+func (w *world) advice() []*pb.Advice {
+	s, _, _ := w.all.Status(w.now, "")
+	return s.Advice
+}
+
+func TestServicesAreAdvisedToShareCores(t *testing.T) {
+	for _, costPerHour := range []int{0, 60} {
+		t.Run(fmt.Sprint(costPerHour), func(t *testing.T) {
+			t.Parallel()
+			text, names := fmt.Sprintf("pools: {model: {kind: opportunistic, cost_per_hour: %d}}\nplans:\n", costPerHour), []string{"a", "b", "c", "d", "e", "f"}
+			endpoints := "endpoints:\n"
+			for _, name := range names {
+				text += fmt.Sprintf("  %s: {service: %[1]s, uses: {model: 20ms}, mode: live, worth: 0.001}\n", name)
+				endpoints += fmt.Sprintf("  %s0: {cutoff: 150ms, allow_slower_p99: true}\n", name)
+			}
+			w := newWorld(t, text+endpoints, names...)
+			for _, n := range w.tenants {
+				n.rate = 12 // Together they fill 1.4 cores, and are worth 260 an hour.
+			}
+			w.run(time.Minute)
+			if all := w.advice(); len(all) != 1 || all[0].AdvisedCores < 1 || all[0].AdvisedCores > 2 || advice.ValueAt(all[0].Curve, 3) < 170 {
+				t.Errorf("the advice is %v", all)
+			}
+		})
+	}
+}
+
+func TestStopsAndLimitsLeaveTheAdviceAlone(t *testing.T) {
+	slowtest.Sweep(t)
+	for name, set := range map[string]func(*world){
+		"limit":      func(w *world) { w.settings.Limit = 0.05 },
+		"plan stop":  func(w *world) { w.scope(stopOf("a", ""), limitOf("a", "", 0.5)) },
+		"plan at 0%": func(w *world) { w.scope(limitOf("a", "", 0)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, twoServices, "a", "b")
+			w.tenants[0].rate, w.tenants[1].rate = 300, 100
+			w.run(time.Minute)
+			before := w.advice()[0].AdvisedCores
+			moved := func(a *pb.Advice) bool { return a.AdvisedCores < before || a.AdvisedCores > before+1 }
+			set(w)
+			if w.run(150 * time.Second); moved(w.advice()[0]) {
+				t.Errorf("the advice went from %v to %v", before, w.advice()[0].AdvisedCores)
+			}
+			w.all = New(w.now, w.settings, w.saved, 2)
+			if w.run(40 * time.Second); slices.ContainsFunc(w.advice(), moved) {
+				t.Errorf("the advice was %v, and a new leader's is %v", before, w.advice())
+			}
+		})
+	}
+}
+
+func TestAZonesStopOrLimitReachesPricesLoansAndExplanations(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, twoServices, "a", "a")
+	w.tenants[0].zone, w.tenants[1].zone = "east", "west"
+	w.tenants[0].rate, w.tenants[1].rate = 200, 200
+	w.reach = []cells.Reach{gatesIn("east", "east"), gatesIn("north", "west")}
+	w.run(30 * time.Second)
+	for _, c := range []struct {
+		change *pb.LoggedChange
+		zone   int
+		kind   string
+	}{
+		{limitOf("", "east", 0.2), 0, "limit"},
+		{limitOf("", "east", 0), 0, "limit"},
+		{stopOf("", "east"), 0, "stop"},
+		{limitOf("", "north", 0.2), 1, "limit"},
+		{stopOf("", "north"), 1, "stop"},
+	} {
+		w.scope(c.change)
+		w.run(round)
+		w.run(3 * time.Second)
+		e, _ := w.all.Explain(w.now, "a")
+		if why := e.Zones[c.zone].Constraint; why.Kind != c.kind || why.Name != c.change.Zone || e.Zones[1-c.zone].Constraint.Kind == c.kind {
+			t.Errorf("under %v, the zones are explained as %v", c.change, e.Zones)
+		}
+		if used := w.tenants[c.zone].attempts * cost.Seconds(); used > 1.6*c.change.Limit {
+			t.Errorf("under %v, the zone uses %.2f of a core", c.change, used)
+		}
+		if allowed, limited := w.all.Needs()[0].Allowed[c.change.Zone]; !limited || allowed != c.change.Limit {
+			t.Errorf("under %v, loans go by %v", c.change, w.all.Needs()[0].Allowed)
+		}
+	}
+	w.scope(limitOf("a", "", 0))
+	w.run(round)
+	if e, _ := w.all.Explain(w.now, "a"); e.Constraints[0].Kind != "limit" {
+		t.Errorf("a plan that is limited to 0%% is explained as %v", e)
+	}
+}
