@@ -64,6 +64,8 @@ func (c *Client) Observe(in *choose.Input, d choose.Decision, baselineTook time.
 				shard.over[i]++
 			}
 		}
+	} else if in.Shard != "" {
+		entry(&t.shards, in.Shard, MaxShards).untimed++
 	}
 }
 

@@ -45,8 +45,8 @@ type (
 	}
 	attemptTally struct{ finished, late, refused uint64 }
 	shardTally   struct {
-		requests uint64
-		over     [len(choose.TailMarks)]uint64
+		requests, untimed uint64
+		over              [len(choose.TailMarks)]uint64
 	}
 )
 
@@ -95,7 +95,7 @@ func (t *clientTally) merge(r *pb.ClientReport) {
 	for _, s := range r.Shards {
 		if s.Requests <= r.Requests {
 			into := entry(&t.shards, s.Name, MaxShards)
-			into.requests += s.Requests
+			into.requests, into.untimed = into.requests+s.Requests, into.untimed+min(s.Untimed, r.Requests)
 			for i := range min(len(s.Over), len(into.over)) {
 				into.over[i] += min(s.Over[i], s.Requests)
 			}
@@ -152,7 +152,7 @@ func (t *clientTally) report() *pb.ClientReport {
 			return &pb.AttemptCount{Plan: k.plan, Class: k.class, Finished: a.finished, Late: a.late, Refused: a.refused}
 		}),
 		Shards: list(&t.shards, func(name string, s *shardTally) *pb.ShardCount {
-			return &pb.ShardCount{Name: name, Requests: s.requests, Over: s.over[:]}
+			return &pb.ShardCount{Name: name, Requests: s.requests, Over: s.over[:], Untimed: s.untimed}
 		}),
 	}
 }

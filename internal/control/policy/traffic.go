@@ -20,6 +20,9 @@ import (
 
 // traffic is what clients are being asked for, whatever they then do about it.
 type traffic struct {
+	// countsUntimed adds to the shards' weights the requests that have no safe cutoff. Services that share a pool need that to split it by shard.
+	countsUntimed bool
+
 	random    *rand.PCG
 	sample    []market.Offer // the latest, oldest first
 	room      int            // for so many
@@ -186,11 +189,18 @@ func (t *traffic) learnShards(elapsed time.Duration, counts []*pb.ShardCount) {
 	fast, slow := fade(elapsed, rateMemory), fade(elapsed, shardTailMemory)
 	for name, s := range t.shards {
 		s.recent *= fast
-		if s.tail.Fade(slow); s.tail.Requests < 0.01 {
+		if s.tail.Fade(slow); max(s.tail.Requests, s.recent) < 0.01 {
 			delete(t.shards, name)
 		}
 	}
 	for _, c := range counts {
+		requests := c.Requests
+		if t.countsUntimed {
+			requests += c.Untimed
+		}
+		if requests == 0 {
+			continue
+		}
 		s := t.shards[c.Name]
 		if s == nil {
 			if len(t.shards) >= meter.MaxShards {
@@ -199,7 +209,7 @@ func (t *traffic) learnShards(elapsed time.Duration, counts []*pb.ShardCount) {
 			s = &shardTraffic{}
 			t.shards[c.Name] = s
 		}
-		s.recent += float64(c.Requests)
+		s.recent += float64(requests)
 		s.tail.Requests += float64(c.Requests)
 		for i, n := range c.Over {
 			s.tail.Over[i] += float64(n)

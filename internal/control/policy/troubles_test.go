@@ -29,7 +29,7 @@ func TestTheCommonestErrorShowsAmongUniqueOnes(t *testing.T) {
 		traffic.learn(0, step, relay.Drain().Clients)
 	}
 	got := traffic.troubles.of("deep", traffic.recent().requests)
-	if len(got) != 1 || got[0].Text != "404" || math.Abs(got[0].OfAttempts-0.75) > 0.01 || math.Abs(got[0].Share-0.6) > 0.01 {
+	if len(got) != 1 || got[0].Text != "404" || math.Abs(got[0].OfAttempts-0.75) > 0.01 || math.Abs(got[0].Share-0.5) > 0.01 {
 		t.Errorf("got %v", got)
 	}
 	if n := len(traffic.troubles.causes[troubleKey{"deep", "error"}].texts); n > maxTroubleTexts {

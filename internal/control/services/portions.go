@@ -2,7 +2,9 @@ package services
 
 import (
 	"slices"
+	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/base/spelling"
 	"github.com/lanternfeed/ebb/internal/control/cells"
 	"github.com/lanternfeed/ebb/internal/control/policy"
@@ -14,14 +16,17 @@ const (
 	headroom, shareHeadroom = 1.1, 1.35
 	// It asks for at least leastAsked of an equal part, so that it can start.
 	leastAsked = 0.05
+	// A pool is divided again after restPerAsk for each service at each site, which is about 20 times as long as that takes, or after longestRest.
+	restPerAsk, longestRest = 10 * time.Microsecond, 2 * time.Second
 	// Up to fullSamples services each have a full sample of offers. More share that many, but have at least leastSample of one.
 	fullSamples, leastSample = 16, 0.125
 )
 
 // findShared notes the pools and caps that several services use.
 func (a *All) findShared() {
-	a.users = map[policy.Shared][]*service{}
+	a.users, a.divideAt = map[policy.Shared][]*service{}, map[policy.Shared]mono.Time{}
 	for _, s := range a.list {
+		s.portion.Of, s.portion.Sites = map[policy.Shared]float64{}, map[policy.Shared]map[cells.Site]float64{}
 		for _, p := range s.config.Pools {
 			if key := (policy.Shared{Pool: p.Name}); !p.Local {
 				a.users[key] = append(a.users[key], s)
@@ -39,17 +44,16 @@ func (a *All) findShared() {
 }
 
 // divide gives each service its portion of all that it shares.
-func (a *All) divide() {
+func (a *All) divide(now mono.Time) {
 	tokens := make([]ask, len(a.list))
 	for i, s := range a.list {
-		s.portion = policy.Portion{
-			Of: map[policy.Shared]float64{}, Sites: map[policy.Shared]map[cells.Site]float64{},
-			Sample: min(max(fullSamples/float64(len(a.list)), leastSample), 1),
-		}
+		s.portion.Sample = min(max(fullSamples/float64(len(a.list)), leastSample), 1)
 		tokens[i].wants = s.Rate() / max(a.settings.Config.Measure.MaxTokensPerSecond, 1e-9)
 	}
 	for key, users := range a.users {
-		divideSites(key, users)
+		if at, divided := a.divideAt[key]; !divided || now >= at {
+			a.divideAt[key] = now.Add(min(time.Duration(divideSites(key, users))*restPerAsk, longestRest))
+		}
 	}
 	for i, part := range split(tokens) {
 		a.list[i].portion.Tokens = part
@@ -58,8 +62,8 @@ func (a *All) divide() {
 }
 
 // divideSites splits each site of a pool apart, among the services that reach it. So what a service
-// leaves unused in one zone, shard or cell takes nothing from its part of another.
-func divideSites(key policy.Shared, users []*service) {
+// leaves unused in one zone, shard or cell takes nothing from its part of another. It returns how many asks there were.
+func divideSites(key policy.Shared, users []*service) (asked int) {
 	type claims struct {
 		users []int
 		sizes []float64
@@ -78,6 +82,7 @@ func divideSites(key policy.Shared, users []*service) {
 			wants := max(headroom*use.Wants, min(shareHeadroom*use.Wants, share), least)
 			c.users, c.sizes, c.asks = append(c.users, i), append(c.sizes, use.Size), append(c.asks, ask{wants, share})
 		}
+		asked += len(s.out.Uses[key])
 		parts[i] = make(map[cells.Site]float64, len(s.out.Uses[key]))
 		s.portion.Sites[key], overall[i].guaranteed = parts[i], share
 	}
@@ -94,6 +99,7 @@ func divideSites(key policy.Shared, users []*service) {
 	for i, part := range split(overall) {
 		users[i].portion.Of[key] = part
 	}
+	return asked
 }
 
 // total is the same in whatever order the terms come, as simulations need.

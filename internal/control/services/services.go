@@ -42,6 +42,7 @@ type All struct {
 	byName   map[string]*service
 	byPlan   map[string]*service // by spelling.Key
 	users    map[policy.Shared][]*service
+	divideAt map[policy.Shared]mono.Time // when each is next due
 
 	// What the services were last told, for those that are added.
 	gates     []policy.Gate
@@ -128,7 +129,7 @@ func (a *All) configure(now mono.Time, settings Settings, states map[string]*pb.
 	a.settings = settings
 	a.findShared()
 	a.findJoint()
-	a.divide()
+	a.divide(now)
 	if a.gates != nil {
 		a.Gates(now, a.gates)
 	}
@@ -181,7 +182,7 @@ func (a *All) Advance(now mono.Time) (changes []Change, save *pb.PolicyState) {
 	if now.Sub(a.sharedAt) >= shareEvery && len(a.list) > 1 {
 		a.sharedAt = now
 		a.shareReports(now)
-		a.divide()
+		a.divide(now)
 	}
 	for i, out := range a.advanceEach(now) {
 		s := a.list[i]

@@ -40,6 +40,7 @@ pools: {model: {kind: opportunistic, sharded: %v}}
 plans:
   a: {service: a, uses: {model: 20ms}, mode: live}
   b: {service: b, uses: {model: 20ms}, mode: live}
+endpoints: {a0: {cutoff: 150ms, allow_slower_p99: true}}
 services: {a: {shares: {model: 70%%}}}`, sharded), "a", "a", "a", "a", "b", "b", "b", "b")
 			for i, n := range w.tenants {
 				if n.rate = 200; i > 0 && i < 4 {
