@@ -36,3 +36,8 @@ The set now also marks the requests whose notice came first. Before, a named out
 ## Tests
 
 `go test ./internal/value/ledger -run 'NoOrder|TalliesSay' -tally-seeds 200` shuffles rows, thins, and restores two backups in either order or at once. It compares reports with a scan, and exports with what was sent.
+
+## Cost
+
+`lab/ledgerload --rate 0 --batch 2000 --notices --thin --for 12s`, alternating on 3 cores of a busy machine, took 306, 279 and 308 thousand records a second before, and 289, 265 and 300 after. The changes were not timed apart.
+One case was not measured. If nearly every request has an outcome that overtakes its notice, out of order, on many slow clients, verdicts may change often enough that the current hour is read again and again.
