@@ -26,7 +26,7 @@ The cost is that a new guardrail starts with no evidence.
 ## The test
 
 A guardrail credits each delivered reply with the tolerated loss, and applies the existing always-valid test for harm. The credit is added when judging, not when observing, so the limit can change without losing evidence.
-The mirror image of that test lets a plan return. Returning on a proven gain in the ranking outcome, as other withdrawals do, would have brought a clickbait plan back a second later.
+The mirror image of that test lets a plan return, with [further conditions](bugs/bug-guardrails-trust-silence.md). Returning on a proven gain in the ranking outcome, as other withdrawals do, would have brought a clickbait plan back a second later.
 
 A relative limit, such as 2% of baseline, was left out. It needs the baseline's error inside the bound.
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/base/spelling"
 	"github.com/lanternfeed/ebb/internal/value/ledger/block"
+	"github.com/lanternfeed/ebb/internal/value/token"
 	"github.com/lanternfeed/ebb/internal/value/uplift"
 )
 
@@ -25,11 +26,11 @@ func newEstimators() estimators {
 }
 
 // observe does nothing if the estimators have not been loaded.
-func (e *estimators) observe(at time.Duration, rows *block.Block) {
+func (e *estimators) observe(at time.Duration, rows *block.Block, counted func(token.ID) (bool, error)) error {
 	if at == 0 || e.zero == nil {
-		return
+		return nil
 	}
-	_ = rows.Each(func(r *uplift.Record) error {
+	return rows.Each(func(r *uplift.Record) error {
 		// While notices are lost, the requests that have a named outcome are no fair sample for any other outcome.
 		if r.First = r.First && r.Name == ""; r.Name == "" {
 			e.unknown.Observe(at, r)
@@ -38,13 +39,20 @@ func (e *estimators) observe(at time.Duration, rows *block.Block) {
 		if len(e.named) == 0 {
 			return nil
 		}
+		known := r.Name == ""
+		if !known && slices.ContainsFunc(e.named, func(f *followed) bool { return f.Outcome.Name == r.Name }) {
+			var err error
+			if known, err = counted(r.ID); err != nil {
+				return err
+			}
+		}
 		own := e.byPlan[spelling.Key(r.Plan)]
 		for _, f := range own {
-			f.observe(at, r)
+			f.observe(at, r, known)
 		}
 		for _, f := range e.byPlan[spelling.Key(r.Refused.Plan)] {
 			if !slices.Contains(own, f) {
-				f.observe(at, r)
+				f.observe(at, r, known)
 			}
 		}
 		return nil

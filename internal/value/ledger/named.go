@@ -19,6 +19,7 @@ type followed struct {
 	// Plans has the keys of the plans' names, and whether the outcome ranks their requests.
 	Plans     map[string]bool
 	Estimator *uplift.Estimator
+	Early     early
 }
 
 // A reading is an outcome, and how it is understood.
@@ -31,7 +32,8 @@ func readingOf(use *ebbv1.OutcomeUse) reading {
 	return reading{use.GetOutcome(), use.GetMissingIsZero(), use.GetLowerIsBetter()}
 }
 
-func (f *followed) observe(at time.Duration, record *uplift.Record) {
+// observe is told whether the record's request is known from more than named outcomes.
+func (f *followed) observe(at time.Duration, record *uplift.Record, counted bool) {
 	if !record.First && record.Name != f.Outcome.Name {
 		return
 	}
@@ -44,7 +46,13 @@ func (f *followed) observe(at time.Duration, record *uplift.Record) {
 	if !f.Plans[spelling.Key(r.Plan)] {
 		r.Features = token.Features{}
 	}
-	f.Estimator.Observe(at, &r)
+	if f.Early.age(at); !counted && f.Outcome.MissingIsZero {
+		f.Early.hold(&r)
+		return
+	}
+	if f.Estimator.Observe(at, &r); r.First {
+		f.Early.release(r.ID, func(outcome uplift.Record) { f.Estimator.Observe(at, &outcome) })
+	}
 }
 
 func findFollowed(all []*followed, outcome reading) *followed {

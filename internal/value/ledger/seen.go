@@ -50,6 +50,11 @@ func (p *page) encode() []byte {
 	return data
 }
 
+// withoutName gives the IDs that have a notice or the outcome with no name.
+func (p *page) withoutName(at uint64) byte {
+	return p.known[at]&^p.byName[at] | p.noticed[at] | p.answered[at]
+}
+
 type pageID struct{ source, number uint64 }
 
 func (id pageID) key() []byte { return tableSeen.key(id.source, id.number) }
@@ -90,7 +95,7 @@ func (s seenSet) add(db pebble.Reader, row *block.Row, name string) (news bool, 
 	if err != nil {
 		return false, err
 	}
-	first := (p.known[at]&^p.byName[at]|p.noticed[at]|p.answered[at])&bit == 0
+	first := p.withoutName(at)&bit == 0
 	if !first && (!row.HasOutcome() || p.answered[at]&bit != 0) {
 		return false, nil
 	}
@@ -142,6 +147,11 @@ func (s seenSet) countOnce(db pebble.Reader, rows *block.Block) error {
 func (s seenSet) knownByName(db pebble.Reader, id token.ID) (bool, error) {
 	p, at, bit, err := s.locate(db, id)
 	return err == nil && p.byName[at]&bit != 0, err
+}
+
+func (s seenSet) knownWithoutName(db pebble.Reader, id token.ID) (bool, error) {
+	p, at, bit, err := s.locate(db, id)
+	return err == nil && p.withoutName(at)&bit != 0, err
 }
 
 func (s seenSet) known(db pebble.Reader, id token.ID) (bool, error) {

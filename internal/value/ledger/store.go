@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/lanternfeed/ebb/internal/value/ledger/block"
+	"github.com/lanternfeed/ebb/internal/value/token"
 )
 
 // layout says when rows move from the journal into blocks. It must be the same on every node.
@@ -128,8 +129,7 @@ func (s *store) replayJournal(db pebble.Reader) error {
 					return err
 				}
 			}
-			s.estimators.observe(time.Duration(be.Uint64(entry)), &rows)
-			err := s.seen.countOnce(db, &rows)
+			err := s.observe(db, time.Duration(be.Uint64(entry)), &rows)
 			if number >= s.meta.OpenEntry {
 				s.open.Extend(&rows)
 			}
@@ -140,6 +140,14 @@ func (s *store) replayJournal(db pebble.Reader) error {
 		}
 	}
 	return nil
+}
+
+// observe shows new rows to the estimators, and then leaves those that are to be stored.
+func (s *store) observe(db pebble.Reader, at time.Duration, rows *block.Block) error {
+	if err := s.estimators.observe(at, rows, func(id token.ID) (bool, error) { return s.seen.knownWithoutName(db, id) }); err != nil {
+		return err
+	}
+	return s.seen.countOnce(db, rows)
 }
 
 // tick moves the estimators' clock by how far the leader's has moved. Leaders' clocks differ, so
@@ -190,8 +198,7 @@ func (s *store) add(db pebble.Reader, batch *pebble.Batch, at time.Duration, row
 		return nil, err
 	}
 	s.meta.Entries++
-	s.estimators.observe(at, rows)
-	if err := s.seen.countOnce(db, rows); err != nil {
+	if err := s.observe(db, at, rows); err != nil {
 		return nil, err
 	}
 	s.meta.Counts.add(1, summarize(rows).Counts)

@@ -90,6 +90,10 @@ func (c *cohorts) add(now time.Duration, r *Record, predicted float64, missingIs
 		c.List = append(c.List, cohort{From: r.Issued, To: r.Issued, Opened: now, Closed: now})
 		own = &c.List[len(c.List)-1]
 	}
+	// Some requests of the first seconds were never counted, so their outcomes would inflate the effect.
+	if missingIsZero && r.Name != "" && own == &c.List[0] && r.Issued <= own.From+1 {
+		return
+	}
 	var delay time.Duration
 	if !r.First {
 		delay = now - max(own.Closed-time.Duration(own.To-r.Issued)*time.Second, own.Opened)

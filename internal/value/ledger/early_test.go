@@ -1,0 +1,70 @@
+package ledger
+
+import (
+	"maps"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternfeed/ebb/internal/value/ledger/block"
+	"github.com/lanternfeed/ebb/internal/value/token"
+	"github.com/lanternfeed/ebb/internal/value/uplift"
+	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+func TestAGuardrailCountsAnOutcomeOnlyWithItsRequest(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		loss                              float64
+		lostFrom, lostUntil, followedFrom int64 // seconds
+		noticeDelay, outcomeDelay         int64
+	}{
+		"notices are lost":          {loss: 0.1, lostFrom: 21, lostUntil: 39},
+		"the same, a rare outcome":  {loss: 0.004, lostFrom: 13, lostUntil: 95},
+		"the guardrail is new":      {loss: 0.5, followedFrom: 23, outcomeDelay: 10},
+		"outcomes overtake notices": {loss: 0.1, noticeDelay: 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b, random := newBare(standardLayout, 16<<20), rand.New(rand.NewPCG(1, 1))
+			defer b.db.Close()
+			uses := func(loss float64) *ebbv1.OutcomeUses {
+				return &ebbv1.OutcomeUses{Uses: []*ebbv1.OutcomeUse{{Plan: "deep", Outcome: "complaints", MissingIsZero: true, LowerIsBetter: true, ToleratedLoss: &loss}}}
+			}
+			broken := func(loss float64) bool {
+				all := &ebbv1.Estimates{}
+				b.useNamed(all, uses(loss))
+				return len(all.Guardrails) > 0 && all.Guardrails[0].Broken
+			}
+			const seconds, perSecond = 140, 500
+			rows := make([]block.Block, seconds+c.noticeDelay+c.outcomeDelay)
+			for second := range int64(seconds) {
+				if second == c.followedFrom {
+					b.apply(commandFollow.with(0, must(proto.Marshal(uses(0)))))
+				}
+				for i := range int64(perSecond) {
+					a := token.Assignment{ID: token.ID{Seq: uint64(second*perSecond + i + 1)}, Issued: second, Plan: "deep", Probability: 0.75, SampleRate: 1}
+					a.Treated = random.Float64() < a.Probability
+					if a.Delivered = a.Treated; second < c.lostFrom || second >= c.lostUntil {
+						rows[second+c.noticeDelay].Add(&uplift.Record{Assignment: a})
+					}
+					if a.Treated && random.Float64() < c.loss {
+						rows[second+c.outcomeDelay].Add(&uplift.Record{Assignment: a, HasOutcome: true, Name: "complaints", Outcome: 1})
+					}
+				}
+				if b.apply(rows[second].AppendTo(commandAppend.with(uint64(second+1)*uint64(time.Second), nil))); broken(c.loss) {
+					t.Fatalf("after %d s, the true loss breaks the guardrail", second)
+				}
+			}
+			if !broken(c.loss / 10) {
+				t.Error("a tenth of the true loss does not break it")
+			}
+			saved, loaded := &b.store.estimators, newEstimators()
+			must(0, loaded.decode(must(saved.encode())))
+			if !maps.Equal(saved.named[0].Early.Newer, loaded.named[0].Early.Newer) {
+				t.Error("a checkpoint changed the outcomes that wait for their notices")
+			}
+		})
+	}
+}
