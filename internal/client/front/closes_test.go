@@ -11,6 +11,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 )
 
 // Only the first request is held until the close, so the others race with it. The front must serve all that a direct caller is served.
@@ -146,6 +148,7 @@ func throughReloads(t *testing.T, seed uint64, directFates []fate) (fates []fate
 }
 
 func TestThroughReloadsNoRequestFailsOrRunsTwiceUnlessItDoesDirectly(t *testing.T) {
+	slowtest.Sweep(t)
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

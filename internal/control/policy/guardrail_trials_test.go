@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/ops/config"
 	"github.com/lanternfeed/ebb/internal/value/token"
 	"github.com/lanternfeed/ebb/internal/value/uplift"
@@ -155,6 +156,7 @@ func guardrailTrials() map[string]guardrailTrial {
 }
 
 func TestAGuardrailWithdrawsAndRestoresOnlyOnEvidence(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	for name, c := range guardrailTrials() {
 		if turns := c.run(1); len(turns) != c.turns {

@@ -144,6 +144,7 @@ func (w *world) settle(within time.Duration) (a, b float64) {
 }
 
 func TestLargerUnitsAndMoreTrafficTakeNoMoreOfAFullPool(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	w := newWorld(t, twoServices, "a", "b")
 	w.tenants[1].unit, w.tenants[1].rate = 1000, 3000

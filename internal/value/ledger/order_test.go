@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/value/ledger/block"
 	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
 	"github.com/lanternfeed/ebb/internal/value/token"
@@ -69,6 +70,7 @@ func (b bare) requireAll(t *testing.T, sent, stored []uplift.Record) {
 
 // A ledger gets its records in order or shuffled, and is backed up twice. The backups are restored in either order, or mixed.
 func TestNoOrderOfRowsOrRestoresChangesAReportOrAnExport(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	for seed := range uint64(*tallySeeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
