@@ -47,5 +47,7 @@ Cells are failed requests. The runs before the change are the reviewer's and the
 | Bursts of httpx, 2 to 2.6 s apart, to gunicorn | 0 of 1,200 | 22 of 2,816 | 0 of 1,344 |
 | A dial for each call, with nginx reloaded up to five times a second | 0 of 51,305 | 12 of 38,987 | 0 of 31,414 |
 | Kept connections, in the same run | 5 of 5,256 | | 0 of 4,879 |
+| aiohttp, three POSTs on each connection, with the same reloads | 22 of 14,289 | | 1 of 10,008 |
+| requests, likewise | 2 of 9,630 | | 0 of 6,753 |
 
 `TestThroughReloadsNoRequestFailsOrRunsTwiceUnlessItDoesDirectly` compares each request of a seeded script with the same one sent directly.

@@ -43,6 +43,7 @@ The tests' floor, that 70% of a cap stays in force through a failover, was at fi
 Now what is moving comes out of the short-lived parts. A relay that is being cut keeps enough that lasts, and one that is being raised has less that is short-lived, by what it still lacks.
 
 In `TestAShiftBetweenRelaysIsQuickAndSurvivesTheLossOfEitherOrTheLeader`, the least that would outlast an election went from 0.56 of the cap to over 0.70. The shift takes the same 11 rounds.
+By itself, in three simulated pairs, it leaves the harvest of `tight-cap` at 0.773, and takes that of `dispatcher-faults` from 0.622 to 0.625.
 Smaller steps would have kept the floor too, but would make a shift about four times as long, so they were not built.
 
 ## Measured
