@@ -59,3 +59,17 @@ The code of 8c63996.
 | `full-size-day --hosts 300` | e01c2ea | 0.60 | 0.445 | inconclusive | The governor holds all of zone c back from 29 to 82 s. |
 
 The two runs of 05cc639 are from before the cutoff followed rising load.
+
+## With batching, features and turns at stores
+
+The code of b4d4ea7.
+
+| Scenario | Target | Harvest | Latency | Notes |
+|---|---|---|---|---|
+| `ordinary-day` | 0.65 | 0.631 | holds | |
+| `zone-loss` | 0.60 | 0.644 | inconclusive | The killed zone's last window has 1.25% over the limit. |
+| `lopsided-replicas` | 0.60 | 0.629 | holds | |
+| `wide-store` | 0.45 | 0.470 | holds | Real processes gave 0.368. |
+| `hidden-store` | 0.55 | 0.627 | broken | No request fails. |
+| `real-models` | 0.55 | 0.626 | holds | Real processes gave 0.531, and broke a window. |
+| `no-hints` | 0.60 | 0.635 | holds | |
