@@ -22,7 +22,7 @@ As a user other than root, with `promtool` and Chromium installed:
 
 At 98bb23d, `TestAPatientConnectionEndsWhenItsPeersHostFallsSilent` failed for that user: the kernel refused its socket filter. It now skips then, and is unchanged for root.
 
-## Version 0.4: a cold run still misses
+## Version 0.4, first attempt: a cold run still misses
 
 Each row is one run of `GOCACHE=$(mktemp -d) taskset -c A,B go test ./...`, as root, with modules at hand. The 32-core VM had a load of 30 to 110.
 In the last three runs, about 10% of the two cores' time went to work that was not counted to the command, and the cost of the same tests varied by 15% or more from run to run. So the rows compare only roughly, except for the last two, which ran at the same time. No run was on a quiet machine.
@@ -74,3 +74,57 @@ These change the product's dependencies or packaging, and were not done.
 
 `TestAnUploadOutlastsItsAnswerForAsLongAsTheBackendReads` found a race in the front: `finishEarly` could write an answer's last chunk before `settle` had written its head.
 With a sleep of 5 ms put into `settle`, 298 runs of 300 failed. With `finishEarly` also taking the outbox's lock, none did.
+
+## Version 0.4, second attempt: just under 5 minutes
+
+Each row is one run of `GOFLAGS=-buildvcs=false GOCACHE=$(mktemp -d) taskset -c A,B go test ./...`, as root, with modules at hand. These are all the runs. None was on a quiet machine, and other work also used the two cores.
+
+| Build | The VM's load at the start and the end | Wall time | CPU time | Sum of the packages' test times |
+|---|---|---|---|---|
+| 8cab29d, with each step timed | 59, about 30 | 425 s, and one test failed | 787 s | 289 s |
+| Less to compile, and about 80 more tests behind `slowtest.Sweep` | 28, 31 | 291 s | 540 s | 167 s |
+| Nearly the same, with each step timed | 34, 120 | 316 s | 554 s | 181 s |
+| With the proxy's tests overlapped | 22, 131 | 318 s | 562 s | 174 s |
+| The same | 114, 61 | 308 s | 559 s | 166 s |
+| 8fbb6b6, with 20 more behind `Sweep`, and newer tests of other work | 117, 84 | 307 s | 558 s | 175 s |
+| The same | 61, 32 | 292 s | 531 s | 158 s |
+| 4cac012, with 4 more behind `Sweep` | 77, 17 | 284 s | 522 s | 160 s |
+| The same | 30, 43 | 299 s | 547 s | 179 s |
+
+**There is little to spare, and a busy machine can still miss.** The build takes about 400 CPU seconds. A new test that takes over a second belongs behind `Sweep`.
+
+### Why small packages were slow to compile
+
+`go tool nm` on the compiled packages, with their tests, showed 35.2 MB of code, of which only 13.6 MB was each package's own plain functions.
+Go compiles every method of an instantiated generic type again in each package that can reach the type, even through private fields. It compiles a generic function only where that is called.
+
+| Cause | Code before | Change |
+|---|---|---|
+| The meter's `table`, in 39 packages | 3.1 MB, and most of 0.7 MB of `slices.Delete` | Functions in place of methods |
+| `raw.Table`, in 5 | 1.5 MB | The same |
+| `stripe.Set`, in 37 | 0.7 MB | The same |
+| The chooser's `index`, in 41 | 0.4 MB | The same |
+| An `atomic.Pointer` to a struct that embedded `*pebble.DB`, which needs a wrapper for each of Pebble's methods | 0.4 MB | A named field |
+| Such wrappers for the clients of go-redis 9.24.1, in `ebbredis` | 1.9 MB | go-redis 9.17.3 |
+
+That left 26.5 MB. Compiling Ebb's packages went from 184 to 154 CPU seconds; the rows were not timed apart. `BenchmarkDo`, `Decide`, `Baseline` and `Observe` showed no change beyond noise, in three alternate runs.
+
+### The other changes
+
+| Change | Gain | Its price |
+|---|---|---|
+| Require go-redis 9.17.3 | 23 CPU seconds on the library alone | CI compiles two versions, since it also tests the adapter with `bench`'s 9.24.1 |
+| The status page's browser test has the tag `browser`, which CI sets | About 7 CPU seconds of compiling, and 4 s of running | The plain command tests the page's handler and not its script |
+| `slowtest.Overlap` for the proxy | 2.5 s | None seen in ten runs |
+| 104 tests, and one case of another, behind `Sweep` | About 120 s of test time | The plain command has fewer fault and statistical tests. CI runs them all, with the same limits, workloads and seeds |
+
+### What did not help, or was rejected
+
+- go-redis 9.16.0 passes, but compiles no faster. Nor does 9.14.1, which also lacks options that the tests use.
+- `GOGC=1000` saved nothing in `policy` and `lab/check`, and under 5 CPU seconds in `leader` and `services` together.
+- gonum costs only 7 s, and the product uses it.
+- Pebble's C zstd is the largest cost left: 38 s to compile, and 12 test programs need the external linker for it. A `replace` line would break `go install ...@main`, and a `go.work` file would make a checkout build another program than that command does.
+
+### The test that failed
+
+`TestAClientWithNoDispatcherIsExplained` found that `ebb status` was silent while `ebb explain` blamed the dispatcher. The note needed 1% of all requests, and a plan that cannot run may stay under that. It now needs 1% of the requests that chose a plan. The test is unchanged.

@@ -28,3 +28,8 @@ Null pairs on four busy cores told nothing, because the load generator lagged in
 
 - The verdict stays. The demo then gives each half's excess of slow requests and its stolen time, and says what to run to settle it.
 - Coverage takes about 18 s to level out, and the reclaim came at 9 s, at about half of it. It now comes at 20 s. On a quiet 32-core VM, coverage was 37% to 39% in the five seconds before it, and every promise held. The demo takes 72 s.
+
+## The reclaim was still too early
+
+With the later policy, three simulated seeds at 25 hosts and no events had 36% to 41% coverage from 16 to 20 s, and leveled out at 43% by 25 s. At 6 and 12 hosts they were level by 20 s.
+The reclaim now comes at 26 s, and the demo takes 83 s on two cores. `TestTheDemoIsAtFullCoverageBeforeItsReclaim` fails with the reclaim at 20 s (37.7% against 43.7%). The new timing has run on real processes only on two cores.
