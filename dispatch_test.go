@@ -19,6 +19,7 @@ import (
 
 	"github.com/lanternfeed/ebb"
 	"github.com/lanternfeed/ebb/gate"
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/client/choose"
 	"github.com/lanternfeed/ebb/internal/client/script"
 )
@@ -282,7 +283,11 @@ func TestExtraWorkThroughADispatcher(t *testing.T) {
 		}
 	})
 
-	t.Run("calls and replies of 4 MB pass several at once, beside leases and records", func(t *testing.T) {
+	t.Run("large calls and replies pass several at once, beside leases and records", func(t *testing.T) {
+		mebibytes := []int{16, 4, 4, 4}
+		if slowtest.Race() { // The detector can stall the whole process, and so the cluster, over buffers of 16 MiB.
+			mebibytes[0] = 4
+		}
 		token := ""
 		for token == "" {
 			token = s.await("enhanced").Token
@@ -290,7 +295,7 @@ func TestExtraWorkThroughADispatcher(t *testing.T) {
 		var served atomic.Int32
 		var callers sync.WaitGroup
 		for i := range byte(4) {
-			in := bytes.Repeat([]byte{i}, 4<<20-16)
+			in := bytes.Repeat([]byte{i}, mebibytes[i]<<20-16)
 			callers.Go(func() {
 				for range 2 {
 					expect(t, s.run(t, "a", func(ctx context.Context) (string, error) {

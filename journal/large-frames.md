@@ -37,7 +37,7 @@ A call of 16 MB has a median of 50 ms against nginx's 43, since the relay sends 
 ## A test that changed twice
 
 The test of four calls of 4 MB beside leases was first given one call of 16 MiB. Under the race detector on a machine with a load of 90, its leases then ran out once: the whole cluster is one process,
-and two thirds of its time was in the detector's handling of the large buffers. It has its old workload again, and 16 MiB has a test of its own that asserts nothing about leases.
+and two thirds of its time was in the detector's handling of the large buffers. Under the detector it has its old workload again. A reviewer, a model, asked that the plain build keep the large call, and it does.
 
 ## Beside version 0.3
 

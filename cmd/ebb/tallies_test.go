@@ -70,7 +70,9 @@ func TestInARollingUpgradeAndBackEveryMemberGivesTheSameValue(t *testing.T) {
 	for i, m := range all {
 		restart(i, "", m.dir)
 	}
-	awaitTallies()
+	if awaitTallies(); must(ledger.Estimates(t.Context(), false)).SharesControls {
+		t.Fatal("a ledger of 0.3 changed its format unasked")
+	}
 	restart(2, previous, all[2].dir)
 	requireAgreement()
 	pruned := time.Now().Add(time.Second - 48*time.Hour).Truncate(time.Second)

@@ -4,8 +4,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"math/rand/v2"
-	"runtime/debug"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -60,7 +58,7 @@ func likeALedger(cfg *Config) {
 			o.TargetFileSizes[level] = 32 << 10
 		}
 		// Under the race detector, pebble checks every table of level 0 again after each flush.
-		if info, _ := debug.ReadBuildInfo(); slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		if slowtest.Race() {
 			o.L0CompactionFileThreshold = 20
 		}
 		o.Experimental.SpanPolicyFunc = func(start []byte) (pebble.SpanPolicy, []byte, error) {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -47,11 +48,14 @@ func TestEveryStartOnBusyClientsKeepsP99(t *testing.T) {
 	slowtest.Sweep(t)
 	t.Parallel()
 	for pair := 11; pair > 0; pair-- {
-		run := onBusyClients(t, pair)
-		control, _ := run(raw.Control, false)
-		if guarded, _ := run(raw.Treated, false); guarded > control*11/10 {
-			t.Errorf("in pair %d p99 is %v against %v", pair, guarded, control)
-		}
+		t.Run(strconv.Itoa(pair), func(t *testing.T) {
+			t.Parallel()
+			run := onBusyClients(t, pair)
+			control, _ := run(raw.Control, false)
+			if guarded, _ := run(raw.Treated, false); guarded > control*11/10 {
+				t.Errorf("in pair %d p99 is %v against %v", pair, guarded, control)
+			}
+		})
 	}
 }
 

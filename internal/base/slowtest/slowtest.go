@@ -5,6 +5,8 @@ import (
 	"flag"
 	"os"
 	"runtime"
+	"runtime/debug"
+	"slices"
 	"strconv"
 	"testing"
 )
@@ -23,6 +25,12 @@ func Alone(t *testing.T) {
 	if os.Getenv("EBB_TEST_ALONE") == "" {
 		t.Skip("it waits for minutes on cores that other tests fill: set EBB_TEST_ALONE")
 	}
+}
+
+// Race reports whether the race detector is on.
+func Race() bool {
+	info, _ := debug.ReadBuildInfo()
+	return slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 }
 
 // Overlap lets eight parallel tests run at once on fewer cores. Call it in TestMain of a package whose tests mostly wait.
