@@ -42,6 +42,12 @@ One file for each design decision: the problem, what was tried, and what failed.
 - [Prices by zone, and lending replicas](lending-replicas.md)
 - [Saying how many replicas are worth having](replica-advice.md)
 - [Plans whose outcomes have different units](worth-and-units.md)
+- [Filling a model server's batches](batching.md)
+- [Cheaper extra calls](cheaper-calls.md)
+- [Large calls through the relay](large-frames.md)
+- [Large calls go straight to the gate](direct-payloads.md)
+- [Which steps move to a replica](moves-to-replicas.md)
+- [Plans take turns to read a store](store-turns.md)
 
 ## Leases and caps
 
@@ -78,6 +84,10 @@ One file for each design decision: the problem, what was tried, and what failed.
 - [HTTP extra work travels in an envelope](http-in-an-envelope.md)
 - [A transport of our own for extra work](lanes.md)
 - [What each caller pays when 32 cores call at once](many-cores-calling.md)
+- [Explaining one request](explaining-a-request.md)
+- [A request takes a used connection only if it would directly](front-borrows-only-at-the-callers-risk.md)
+- [The front reads HTTP/1 itself, and repeats no request](front-repeats-nothing.md)
+- [The Java client](java-client.md)
 
 ## Replication and the ledger
 
