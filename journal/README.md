@@ -136,6 +136,7 @@ One file for each design decision: the problem, what was tried, and what failed.
 - [Making the peers strong](peers.md)
 - [What random fault schedules found](random-fault-schedules.md)
 - [Real fleets on real processes](real-fleets-on-real-processes.md)
+- [`steady` and `real-models` on the standard rig](standard-rig-during-0.4.md)
 - [What 0.2 fixed, and what it changed in the lab](release-0.2.md)
 - [What 0.3 fixed, and what that cost](release-0.3.md)
 - [Reviewing the lab, and three fault tests that had been changed](reviewing-the-lab.md)
