@@ -150,3 +150,4 @@ One file for each design decision: the problem, what was tried, and what failed.
 - [Tests that need some CPU](tests-that-need-some-cpu.md)
 - [What the demo's one pair can show](what-one-pair-shows.md)
 - [What the checker trusts, and how runs are recorded](what-the-checker-trusts.md)
+- [The fault check, midway through 0.4](fault-check-during-0.4.md)
