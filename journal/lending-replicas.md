@@ -65,4 +65,4 @@ We changed no limit on a cell's size, and tried no other.
 ## A wait in the real test
 
 The test of a loan's end gave the news 300 requests to reach the client. Under the race detector, where the test's process stalls for a second at a time, calls twice still crossed zones after that.
-It now waits for 300 requests in a row with no enhanced reply, and then demands that there is none while the other zone has 200. It so no longer bounds how soon the news arrives. Nobody else has checked this change.
+Under the detector it now waits for 300 requests in a row with no enhanced reply, and then demands that there is none while the other zone has 200. The plain build keeps the old bound on how soon the news arrives. Nobody else has checked this change.

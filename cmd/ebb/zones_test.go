@@ -70,12 +70,15 @@ func TestAZoneBorrowsAReplicaUntilItsBytesCostTooMuch(t *testing.T) {
 			await("the loan to end", func(p *pb.PolicyStatus) bool {
 				return slices.ContainsFunc(p.GetZonePools(), func(z *pb.ZonePoolStatus) bool { return z.Zone == "b" && z.Closed })
 			})
-			var before int64
-			eventually(t, "the news to reach the client", func() bool {
-				before = fronts["b"].enhanced.Load()
-				awaitMore(t, "requests", &fronts["b"].requests, 300)
-				return fronts["b"].enhanced.Load() == before
-			})
+			awaitMore(t, "the news to spread", &fronts["b"].requests, 300)
+			before := fronts["b"].enhanced.Load()
+			if slowtest.Race() { // The detector stalls this process for a second at a time, which delays the news.
+				eventually(t, "the news to reach the client", func() bool {
+					before = fronts["b"].enhanced.Load()
+					awaitMore(t, "requests", &fronts["b"].requests, 300)
+					return fronts["b"].enhanced.Load() == before
+				})
+			}
 			if awaitMore(t, "replies at home", &fronts["a"].enhanced, 200); fronts["b"].enhanced.Load() > before {
 				t.Error("calls still cross zones")
 			}

@@ -139,6 +139,25 @@ def test_a_call_that_is_cancelled_before_its_first_turn_is_unfinished(agent, mea
     assert run_under_asyncio(agent, meanwhile, plan).integer() == 1
 
 
+@pytest.mark.xfail(reason="Ebb cannot see that asyncio.wait has timed out", raises=AssertionError, strict=True)
+def test_a_plan_that_stops_waiting_for_a_part_is_unfinished(agent, meanwhile):
+    async def plan():
+        may_end, ended = asyncio.Event(), asyncio.Event()
+
+        async def part():
+            with ebb.read("features"):
+                await may_end.wait()
+            ended.set()
+
+        done, _ = await asyncio.wait([asyncio.create_task(part())], timeout=0.01)
+        result = "whole" if done else "partial"
+        may_end.set()
+        await ended.wait()  # The plan's other work outlasts the part.
+        return result
+
+    assert run_under_asyncio(agent, meanwhile, plan).integer() == 1
+
+
 def compute(milliseconds):
     until = time.thread_time() + milliseconds / 1000
     while time.thread_time() < until:

@@ -35,12 +35,7 @@ const (
 )
 
 // Size adds up the lengths of some encoded messages.
-func Size(encoded [][]byte) (size int) {
-	for _, b := range encoded {
-		size += len(b)
-	}
-	return size
-}
+func Size(encoded [][]byte) int { return link.Size(encoded) }
 
 // Topic is a [link.Queue]'s. The frames about one order or job keep their order.
 func Topic(m proto.Message) uint64 {

@@ -26,6 +26,14 @@ func appendHeader(b []byte, kind byte, size int) []byte {
 	return append(binary.LittleEndian.AppendUint32(b, uint32(size)), kind)
 }
 
+// Size adds up the lengths of some parts.
+func Size(parts [][]byte) (size int) {
+	for _, p := range parts {
+		size += len(p)
+	}
+	return size
+}
+
 // departing is what is left to send of a large frame.
 type departing struct {
 	parts    [][]byte
@@ -34,10 +42,7 @@ type departing struct {
 
 func (c *Conn) depart(kind byte, m proto.Message, inPieces bool) (departing, error) {
 	parts, err := marshalInPlace(m.ProtoReflect())
-	size := 0
-	for _, p := range parts {
-		size += len(p)
-	}
+	size := Size(parts)
 	if size > c.max {
 		return departing{}, c.tooLarge(uint64(size))
 	}
@@ -50,10 +55,7 @@ func (d *departing) next() (write [][]byte) {
 		write, d.parts = d.parts, nil
 		return write
 	}
-	size := 0
-	for _, p := range d.parts {
-		size += len(p)
-	}
+	size := Size(d.parts)
 	if size > pieceSize+pieceSize/8 {
 		size = pieceSize
 	}

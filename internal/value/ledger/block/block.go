@@ -148,14 +148,6 @@ func (b *Block) Name(row *Row) string {
 	return b.cells[row.name-1].Segment
 }
 
-// DropFeatures takes the requests' features out of all rows.
-func (b *Block) DropFeatures() {
-	for i := range b.Rows {
-		b.Rows[i].features = 0
-	}
-	b.features = nil
-}
-
 // Extend appends all of other's rows without their features, which only the running estimates use.
 func (b *Block) Extend(other *Block) {
 	cells := make([]uint32, len(other.cells))
