@@ -68,3 +68,63 @@ func TestAGuardrailCountsAnOutcomeOnlyWithItsRequest(t *testing.T) {
 		})
 	}
 }
+
+// The plan wins clicks that bring no orders. So among clickers alone, it seems to lose orders.
+func TestAGuardrailCountsARequestOnlyByItsNotice(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		lostFrom int64 // seconds
+		loss     float64
+	}{
+		"notices are lost":        {lostFrom: 10},
+		"clicks overtake notices": {lostFrom: 1000},
+		"the same, with a loss":   {lostFrom: 1000, loss: 0.1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b, random := newBare(standardLayout, 16<<20), rand.New(rand.NewPCG(1, 1))
+			defer b.db.Close()
+			uses := &ebbv1.OutcomeUses{Uses: []*ebbv1.OutcomeUse{{Plan: "deep", Outcome: "orders", MissingIsZero: true, ToleratedLoss: new(0.01)}}}
+			b.apply(commandUpgrade.with(0, nil))
+			b.apply(commandFollow.with(0, must(proto.Marshal(uses))))
+			var broken bool
+			const seconds, perSecond = 60, 500
+			for second := range int64(seconds) {
+				var outcomes, notices block.Block
+				for i := range int64(perSecond) {
+					a := token.Assignment{ID: token.ID{Seq: uint64(second*perSecond + i + 1)}, Issued: second, Plan: "deep", Probability: 0.5, SampleRate: 1}
+					clicks, orders, luck := 0.3, 0.2, random.Float64()
+					if random.Float64() < a.Probability {
+						a.Treated, a.Delivered, clicks, orders = true, true, 0.8, orders-c.loss
+					}
+					if second < c.lostFrom {
+						notices.Add(&uplift.Record{Assignment: a})
+					}
+					if luck < clicks {
+						outcomes.Add(&uplift.Record{Assignment: a, HasOutcome: true, Outcome: 1})
+					}
+					if luck < orders {
+						outcomes.Add(&uplift.Record{Assignment: a, First: true, HasOutcome: true, Name: "orders", Outcome: 1})
+					}
+				}
+				for _, rows := range []*block.Block{&outcomes, &notices, &notices} {
+					b.apply(rows.AppendTo(commandAppend.with(uint64(second+1)*uint64(time.Second), nil)))
+				}
+				all := &ebbv1.Estimates{}
+				b.useNamed(all, uses)
+				broken = broken || len(all.Guardrails) > 0 && all.Guardrails[0].Broken
+			}
+			if broken != (c.loss > 0) {
+				t.Errorf("broken: %v", broken)
+			}
+			estimates := func() *ebbv1.Estimates { return b.namedEstimator(readingOf(uses.Uses[0])).Estimates() }
+			before := estimates()
+			if e := before.Estimates[0]; e.Treated+e.Untreated > uint64(min(c.lostFrom, seconds)*perSecond) {
+				t.Errorf("more requests count than had a notice: %v", e)
+			}
+			if must(0, b.Load(b.db)); !proto.Equal(estimates(), before) {
+				t.Errorf("a restart changed %v to %v", before, estimates())
+			}
+			b.scan(t)
+		})
+	}
+}

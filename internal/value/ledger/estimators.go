@@ -36,7 +36,7 @@ func (e *estimators) observe(at time.Duration, rows *block.Block, counted func(t
 			e.unknown.Observe(at, r)
 			e.zero.Observe(at, r)
 		}
-		if len(e.named) == 0 {
+		if len(e.named) == 0 || r.HasOutcome && r.Name == "" {
 			return nil
 		}
 		known := r.Name == ""
@@ -46,17 +46,22 @@ func (e *estimators) observe(at time.Duration, rows *block.Block, counted func(t
 				return err
 			}
 		}
-		own := e.byPlan[spelling.Key(r.Plan)]
-		for _, f := range own {
-			f.observe(at, r, known)
-		}
-		for _, f := range e.byPlan[spelling.Key(r.Refused.Plan)] {
-			if !slices.Contains(own, f) {
-				f.observe(at, r, known)
-			}
-		}
+		e.observeNamed(at, r, known)
 		return nil
 	})
+}
+
+// observeNamed takes a notice or a named outcome, and whether its request's notice has come.
+func (e *estimators) observeNamed(at time.Duration, r *uplift.Record, noticed bool) {
+	own := e.byPlan[spelling.Key(r.Plan)]
+	for _, f := range own {
+		f.observe(at, r, noticed)
+	}
+	for _, f := range e.byPlan[spelling.Key(r.Refused.Plan)] {
+		if !slices.Contains(own, f) {
+			f.observe(at, r, noticed)
+		}
+	}
 }
 
 // namedMark ends saved estimators that have named ones, after those and their length. Version 0.3 reads no further than the first two.

@@ -32,7 +32,7 @@ func readingOf(use *ebbv1.OutcomeUse) reading {
 	return reading{use.GetOutcome(), use.GetMissingIsZero(), use.GetLowerIsBetter()}
 }
 
-// observe is told whether the record's request is known from more than named outcomes.
+// observe is told whether the notice of the record's request has come.
 func (f *followed) observe(at time.Duration, record *uplift.Record, counted bool) {
 	if !record.First && record.Name != f.Outcome.Name {
 		return

@@ -149,11 +149,6 @@ func (s seenSet) knownByName(db pebble.Reader, id token.ID) (bool, error) {
 	return err == nil && p.byName[at]&bit != 0, err
 }
 
-func (s seenSet) knownWithoutName(db pebble.Reader, id token.ID) (bool, error) {
-	p, at, bit, err := s.locate(db, id)
-	return err == nil && p.withoutName(at)&bit != 0, err
-}
-
 func (s seenSet) known(db pebble.Reader, id token.ID) (bool, error) {
 	p, at, bit, err := s.locate(db, id)
 	return err == nil && p.known[at]&bit != 0, err

@@ -86,6 +86,8 @@ type store struct {
 	doomedBefore int64
 	// The tallies cover all blocks before tallied. Those before thinned may have lost notices.
 	tallied, thinned uint64
+	// sideEntries have been written since the journal's last entry; see overtaken.go.
+	sideEntries uint64
 	// debris is what the last step of a prune left.
 	debris []debris
 }
@@ -120,31 +122,46 @@ func load(db pebble.Reader, l layout, e estimators) (*store, error) {
 func (s *store) replayJournal(db pebble.Reader) error {
 	var rows block.Block
 	for number := s.meta.CheckpointEntries; number < s.meta.Entries; number++ {
-		err := get(db, tableJournal.key(number), func(entry []byte) error {
-			if err := rows.Decode(entry[8:]); err != nil {
-				return err
-			}
-			for _, row := range rows.Rows {
-				if _, err := s.seen.add(db, &row, rows.Name(&row)); err != nil {
-					return err
-				}
-			}
-			err := s.observe(db, time.Duration(be.Uint64(entry)), &rows)
-			if number >= s.meta.OpenEntry {
-				s.open.Extend(&rows)
-			}
-			return err
-		})
-		if err != nil {
+		if err := s.replayEntry(db, number, &rows); err != nil {
 			return fmt.Errorf("journal entry %d: %w", number, err)
 		}
 	}
-	return nil
+	return s.replayOvertaken(db, s.meta.Entries)
+}
+
+func (s *store) replayEntry(db pebble.Reader, number uint64, rows *block.Block) error {
+	if err := s.replayOvertaken(db, number); err != nil {
+		return err
+	}
+	at, err := readJournalEntry(db, tableJournal.key(number), rows)
+	for i := 0; err == nil && i < len(rows.Rows); i++ {
+		row := rows.Rows[i]
+		_, err = s.seen.add(db, &row, rows.Name(&row))
+	}
+	if err == nil {
+		err = s.observe(db, at, rows)
+	}
+	if err == nil && number >= s.meta.OpenEntry {
+		s.open.Extend(rows)
+	}
+	return err
+}
+
+func journalEntry(at time.Duration, rows *block.Block) []byte {
+	return rows.AppendTo(be.AppendUint64(nil, uint64(at)))
+}
+
+func readJournalEntry(db pebble.Reader, key []byte, rows *block.Block) (at time.Duration, err error) {
+	err = get(db, key, func(entry []byte) error {
+		at = time.Duration(be.Uint64(entry))
+		return rows.Decode(entry[8:])
+	})
+	return at, err
 }
 
 // observe shows new rows to the estimators, and then leaves those that are to be stored.
 func (s *store) observe(db pebble.Reader, at time.Duration, rows *block.Block) error {
-	if err := s.estimators.observe(at, rows, func(id token.ID) (bool, error) { return s.seen.knownWithoutName(db, id) }); err != nil {
+	if err := s.estimators.observe(at, rows, func(id token.ID) (bool, error) { return s.seen.hasNotice(db, id) }); err != nil {
 		return err
 	}
 	return s.seen.countOnce(db, rows)
@@ -174,6 +191,7 @@ const (
 // at the given time, unless that is zero.
 func (s *store) add(db pebble.Reader, batch *pebble.Batch, at time.Duration, rows *block.Block) ([]verdict, error) {
 	verdicts, kept := make([]verdict, len(rows.Rows)), rows.Rows[:0]
+	var repeated []block.Row
 	for i, row := range rows.Rows {
 		if pruned, err := s.pruned(db, &row, at != 0); err != nil {
 			return nil, err
@@ -187,17 +205,24 @@ func (s *store) add(db pebble.Reader, batch *pebble.Batch, at time.Duration, row
 		case news:
 			kept = append(kept, row)
 		default:
-			verdicts[i] = verdictDuplicate
+			if verdicts[i] = verdictDuplicate; !row.HasOutcome() && at != 0 && len(s.estimators.named) > 0 {
+				repeated = append(repeated, row)
+			}
 		}
+	}
+	notices := rows.Slice(0, 0)
+	notices.Rows = repeated
+	if err := s.addOvertaken(db, batch, at, notices); err != nil {
+		return nil, err
 	}
 	if rows.Rows = kept; len(kept) == 0 {
 		s.trim()
 		return verdicts, nil
 	}
-	if err := batch.Set(tableJournal.key(s.meta.Entries), rows.AppendTo(be.AppendUint64(nil, uint64(at))), nil); err != nil {
+	if err := batch.Set(tableJournal.key(s.meta.Entries), journalEntry(at, rows), nil); err != nil {
 		return nil, err
 	}
-	s.meta.Entries++
+	s.meta.Entries, s.sideEntries = s.meta.Entries+1, 0
 	if err := s.observe(db, at, rows); err != nil {
 		return nil, err
 	}
@@ -256,6 +281,6 @@ func (s *store) checkpoint(batch *pebble.Batch) error {
 	saved, err := s.estimators.encode()
 	err = errors.Join(err, s.seal(batch), s.seen.save(batch, s.meta.Format),
 		batch.Set(tableEstimators.key(), saved, nil), tableJournal.clear(batch))
-	s.meta.CheckpointBlocks, s.meta.CheckpointEntries = s.meta.Blocks, s.meta.Entries
+	s.meta.CheckpointBlocks, s.meta.CheckpointEntries, s.sideEntries = s.meta.Blocks, s.meta.Entries, 0
 	return err
 }
