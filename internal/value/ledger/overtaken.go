@@ -19,7 +19,7 @@ import (
 const overtakenName = "-"
 
 // hasNotice reports whether an assignment's notice has come.
-func (s seenSet) hasNotice(db pebble.Reader, id token.ID) (bool, error) {
+func (s *seenSet) hasNotice(db pebble.Reader, id token.ID) (bool, error) {
 	if p, at, bit, err := s.locate(db, id); err != nil || p.noticed[at]&bit != 0 {
 		return err == nil, err
 	}

@@ -24,12 +24,13 @@ type pageBits [pageIDs / 8]byte
 
 // A page says, for a run of one source's IDs, which are known and which have an outcome.
 type page struct {
+	id              pageID
+	touched, dirty  bool   // Since the last checkpoint.
 	newest          uint32 // The latest issue time among them: the page must outlive that token.
 	known, answered pageBits
 	// byName are those whose first news was a named outcome, and noticed those whose first news with no name was a notice.
 	// Only the extended format stores them.
 	noticed, byName pageBits
-	touched, dirty  bool // Since the last checkpoint.
 }
 
 func (p *page) decode(data []byte) error {
@@ -62,17 +63,27 @@ func (id pageID) key() []byte { return tableSeen.key(id.source, id.number) }
 // A seenSet is the exact set of assignments in the ledger, which is what counts each one once.
 // It is the pages in use; the rest are on disk. A client's IDs are consecutive, so one read from
 // disk serves up to 256 records.
-type seenSet map[pageID]*page
+type seenSet struct {
+	pages map[pageID]*page
+	// recent has some of them again, where they are found sooner.
+	recent [1 << 16]*page
+}
+
+func newSeenSet() *seenSet { return &seenSet{pages: map[pageID]*page{}} }
 
 // locate returns the page for id, and id's byte and bit in it.
-func (s seenSet) locate(db pebble.Reader, id token.ID) (p *page, at uint64, bit byte, err error) {
+func (s *seenSet) locate(db pebble.Reader, id token.ID) (p *page, at uint64, bit byte, err error) {
 	where := pageID{id.Source, id.Seq / pageIDs}
-	if p = s[where]; p == nil {
-		p = new(page)
-		if err := getIfPresent(db, where.key(), p.decode); err != nil {
-			return nil, 0, 0, err
+	recent := &s.recent[(where.source+where.number)%uint64(len(s.recent))] // Sources are random.
+	if p = *recent; p == nil || p.id != where {
+		if p = s.pages[where]; p == nil {
+			p = &page{id: where}
+			if err := getIfPresent(db, where.key(), p.decode); err != nil {
+				return nil, 0, 0, err
+			}
+			s.pages[where] = p
 		}
-		s[where] = p
+		*recent = p
 	}
 	p.touched = true
 	return p, id.Seq % pageIDs / 8, 1 << (id.Seq % 8), nil
@@ -90,7 +101,7 @@ func namedID(id token.ID, name string) token.ID {
 
 // add reports whether the row is news, and marks it if it is its assignment's first with no name.
 // A named outcome keeps a mark that it comes with if it is the first of all. Live ones come marked. In a backup, the notice may follow.
-func (s seenSet) add(db pebble.Reader, row *block.Row, name string) (news bool, err error) {
+func (s *seenSet) add(db pebble.Reader, row *block.Row, name string) (news bool, err error) {
 	p, at, bit, err := s.locate(db, namedID(row.ID, name))
 	if err != nil {
 		return false, err
@@ -115,7 +126,7 @@ func (s seenSet) add(db pebble.Reader, row *block.Row, name string) (news bool, 
 }
 
 // addByName makes a named outcome's assignment known, or else unmarks the row.
-func (s seenSet) addByName(db pebble.Reader, row *block.Row) error {
+func (s *seenSet) addByName(db pebble.Reader, row *block.Row) error {
 	p, at, bit, err := s.locate(db, row.ID)
 	if row.SetFirst(err == nil && p.known[at]&bit == 0); row.First() {
 		p.known[at] |= bit
@@ -126,7 +137,7 @@ func (s seenSet) addByName(db pebble.Reader, row *block.Row) error {
 }
 
 // countOnce takes rows that have been added. Where a named outcome stands for the assignment, it drops the notice or unmarks the outcome.
-func (s seenSet) countOnce(db pebble.Reader, rows *block.Block) error {
+func (s *seenSet) countOnce(db pebble.Reader, rows *block.Block) error {
 	kept := rows.Rows[:0]
 	for _, row := range rows.Rows {
 		if row.First() && !row.Named() {
@@ -144,23 +155,23 @@ func (s seenSet) countOnce(db pebble.Reader, rows *block.Block) error {
 	return nil
 }
 
-func (s seenSet) knownByName(db pebble.Reader, id token.ID) (bool, error) {
+func (s *seenSet) knownByName(db pebble.Reader, id token.ID) (bool, error) {
 	p, at, bit, err := s.locate(db, id)
 	return err == nil && p.byName[at]&bit != 0, err
 }
 
-func (s seenSet) known(db pebble.Reader, id token.ID) (bool, error) {
+func (s *seenSet) known(db pebble.Reader, id token.ID) (bool, error) {
 	p, at, bit, err := s.locate(db, id)
 	return err == nil && p.known[at]&bit != 0, err
 }
 
-func (s seenSet) answered(db pebble.Reader, id token.ID) (bool, error) {
+func (s *seenSet) answered(db pebble.Reader, id token.ID) (bool, error) {
 	p, at, bit, err := s.locate(db, id)
 	return err == nil && p.answered[at]&bit != 0, err
 }
 
 // judge says whether a record is from a time whose notices arrived, and whether no later record can change that.
-func (s seenSet) judge(db pebble.Reader, r *uplift.Record) (fair, sure bool, err error) {
+func (s *seenSet) judge(db pebble.Reader, r *uplift.Record) (fair, sure bool, err error) {
 	if !r.HasOutcome {
 		return true, true, nil
 	}
@@ -173,7 +184,7 @@ func (s seenSet) judge(db pebble.Reader, r *uplift.Record) (fair, sure bool, err
 }
 
 // judgeBlock is judge with a bit for each ID of a block.
-func (s seenSet) judgeBlock(db pebble.Reader, first token.ID) (fair uint64, sure bool, err error) {
+func (s *seenSet) judgeBlock(db pebble.Reader, first token.ID) (fair uint64, sure bool, err error) {
 	// A block of IDs starts one past a multiple of 64, so its last is in the next word of the bits, and may be in the next page.
 	var known, answered, noticed [2]uint64
 	for i := range known {
@@ -190,9 +201,9 @@ func (s seenSet) judgeBlock(db pebble.Reader, first token.ID) (fair uint64, sure
 }
 
 // save writes the pages that have changed, and then evicts.
-func (s seenSet) save(batch *pebble.Batch, format uint32) error {
+func (s *seenSet) save(batch *pebble.Batch, format uint32) error {
 	var dirty []pageID
-	for id, p := range s {
+	for id, p := range s.pages {
 		if p.dirty {
 			dirty = append(dirty, id)
 		}
@@ -204,27 +215,28 @@ func (s seenSet) save(batch *pebble.Batch, format uint32) error {
 	s.evict()
 	for _, id := range dirty {
 		if format != extendedFormat { // Cleared in memory too, so that a node which restarts agrees with the others.
-			s[id].noticed = pageBits{}
+			s.pages[id].noticed = pageBits{}
 		}
-		if err := batch.Set(id.key(), s[id].encode(), nil); err != nil {
+		if err := batch.Set(id.key(), s.pages[id].encode(), nil); err != nil {
 			return err
 		}
-		s[id].dirty = false
+		s.pages[id].dirty = false
 	}
 	return nil
 }
 
-func (s seenSet) evictOver(pages int) {
-	if len(s) > pages {
+func (s *seenSet) evictOver(pages int) {
+	if len(s.pages) > pages {
 		s.evict()
 	}
 }
 
 // evict drops the saved pages that have not been used since it last ran.
-func (s seenSet) evict() {
-	for id, p := range s {
+func (s *seenSet) evict() {
+	clear(s.recent[:])
+	for id, p := range s.pages {
 		if !p.touched && !p.dirty {
-			delete(s, id)
+			delete(s.pages, id)
 		}
 		p.touched = false
 	}

@@ -78,7 +78,7 @@ type store struct {
 	meta       meta
 	keys       [][]byte
 	open       block.Block
-	seen       seenSet
+	seen       *seenSet
 	estimators estimators
 	// The estimators came from a backup, and may have counted assignments from before this time that it no longer held.
 	countedBefore int64
@@ -98,7 +98,7 @@ func loadStore(db pebble.Reader, l layout) (*store, error) { return load(db, l, 
 func loadRows(db pebble.Reader, l layout) (*store, error) { return load(db, l, estimators{}) }
 
 func load(db pebble.Reader, l layout, e estimators) (*store, error) {
-	s := &store{layout: l, meta: meta{Format: storeFormat}, seen: seenSet{}, estimators: e}
+	s := &store{layout: l, meta: meta{Format: storeFormat}, seen: newSeenSet(), estimators: e}
 	err := getIfPresent(db, tableMeta.key(), decode(&s.meta))
 	if s.meta.Format != storeFormat && s.meta.Format != extendedFormat {
 		return nil, fmt.Errorf("the ledger's data has format %d, and this build reads up to %d", s.meta.Format, extendedFormat)

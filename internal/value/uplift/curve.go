@@ -26,13 +26,11 @@ func (c *curve) add(r *Record, n float64) {
 	c.LY += y * r.Level
 }
 
-// admit notes any record of the segment, and returns it with its level in bounds.
-func (c *curve) admit(r *Record) Record {
+// admit notes any record of the segment, and brings its level within bounds.
+func (c *curve) admit(r *Record) {
 	c.Answers.add(r)
 	c.Levels.learn(r.Level)
-	tamed := *r
-	tamed.Level = c.Levels.clip(r.Level)
-	return tamed
+	r.Level = c.Levels.clip(r.Level)
 }
 
 func (c *curve) scale(k float64) {

@@ -33,6 +33,8 @@ type Estimator struct {
 	hints   map[Cell]*bound
 	watches map[Cell]*watch
 	learner learner.Learner
+	// recent must be cleared whenever an entry leaves one of those maps.
+	recent *[recentCells]*running
 }
 
 // New returns an Estimator that counts an assignment with no outcome as zero, or leaves it out.
@@ -56,21 +58,17 @@ func (e *Estimator) Observe(now time.Duration, record *Record) {
 		e.issued = record.Issued
 	}
 	// Segments that are decided together are measured together.
-	segment := record.Segment
-	if record.Unlisted {
-		segment = ""
+	r := *record
+	if r.Unlisted {
+		r.Segment = ""
 	}
-	key := nameKey(segment)
-	if len(e.curves) >= MaxCells && e.curves[key] == nil {
-		e.dropCurves()
-	}
-	c := entry(e.curves, key)
+	own := e.find(r.Cell())
+	c := own.curve
 	if c.Used = e.now; c.N == 0 {
 		c.Born = e.now
 	}
 	c.Answers.follow(e.now, record)
-	r := c.admit(record)
-	r.Segment = segment
+	c.admit(&r)
 	c.tame(e.now, &r, e.missingIsZero)
 	counts := r.counts(e.missingIsZero)
 	// The prediction is made before the curve sees r, so it is independent of r's coin.
@@ -82,31 +80,37 @@ func (e *Estimator) Observe(now time.Duration, record *Record) {
 		// then, for want of the outcomes still on their way.
 		predicted *= max(1-delay/(e.now-c.Born+time.Second).Seconds(), 0)
 	}
-	observe := func(r *Record) {
+	observe := func(cell *running, r *Record) {
 		if !r.randomized() {
 			return
 		}
-		cell := Cell{key, nameKey(r.Plan), r.Version}
 		w := e.watch(cell, r)
 		if c.N >= curveWarmup && (counts || r.HasOutcome) {
-			e.tameHints(cell, w, r)
-			tamed := *r
-			if r.HasOutcome {
-				tamed.Outcome = w.tameOutcome(r, record.Outcome, predicted, usual)
+			if cell.history == nil {
+				cell.history, cell.hints = entry(e.cells, cell.key), entry(e.hints, cell.key)
 			}
-			entry(e.cells, cell).at(e.now, r.HasOutcome).observe(&tamed, counts, predicted, delay)
-			e.learnUplift(cell, &tamed, setting{predicted, usual, delay})
-			w.Cohorts.add(e.now, &tamed, predicted, e.missingIsZero)
+			w.tameHints(e.now, cell.hints, r)
+			forCurve := r.Outcome
+			if r.HasOutcome {
+				r.Outcome = w.tameOutcome(r, record.Outcome, predicted, usual)
+			}
+			cell.history.at(e.now, r.HasOutcome).observe(r, counts, predicted, delay)
+			e.learnUplift(cell.key, r, setting{predicted, usual, delay})
+			w.Cohorts.add(e.now, r, predicted, e.missingIsZero)
+			r.Outcome = forCurve
 		} else if c.N >= curveWarmup {
 			w.Cohorts.add(e.now, r, predicted, e.missingIsZero)
 		}
 	}
-	if first, ok := r.refused(); ok {
-		observe(&first)
+	if r.Refused.Plan != "" {
+		if first, ok := r.refused(); ok {
+			observe(e.find(first.Cell()), &first)
+			own = e.find(r.Cell()) // The other cell may have taken its room.
+		}
 	}
-	observe(&r)
+	observe(own, &r)
 	if c.N >= curveWarmup && (counts || r.HasOutcome) {
-		e.learnOutcome(key, &r, setting{c.Y / c.N, usual, delay})
+		e.learnOutcome(own.key.Segment, &r, setting{c.Y / c.N, usual, delay})
 	}
 	if !r.Treated {
 		c.add(&r, indicator(counts))
@@ -117,31 +121,33 @@ func (e *Estimator) Observe(now time.Duration, record *Record) {
 }
 
 // watch notes a randomized record of a cell, whether or not it is evidence.
-func (e *Estimator) watch(cell Cell, r *Record) *watch {
-	w := e.watches[cell]
-	if w == nil {
+func (e *Estimator) watch(cell *running, r *Record) *watch {
+	if cell.watch == nil {
+		cell.watch = e.watches[cell.key]
+	}
+	if cell.watch == nil {
 		if len(e.watches) >= MaxCells {
 			e.dropCells()
 		}
-		w = &watch{Gaps: gaps{Since: e.issued}}
-		e.watches[cell] = w
+		cell.watch = &watch{Gaps: gaps{Since: e.issued}}
+		e.watches[cell.key] = cell.watch
 	}
+	w := cell.watch
 	w.Name, w.Used = r.Cell(), e.now
 	if !e.missingIsZero {
 		if w.Gaps.add(e.now, r, e.issued); w.Retrial.acquits(e.now, r, &w.Gaps, e.issued) {
-			w.Gaps, w.Retrial, w.Cohorts, e.cells[cell] = w.Retrial.Gaps, retrial{}, cohorts{}, &history{}
+			w.Gaps, w.Retrial, w.Cohorts, *entry(e.cells, cell.key) = w.Retrial.Gaps, retrial{}, cohorts{}, history{}
 		}
 	}
 	return w
 }
 
 // tameHints brings r's hints within bounds. The first stops rare wild hints, and the second a burst of them.
-func (e *Estimator) tameHints(cell Cell, w *watch, r *Record) {
-	b := entry(e.hints, cell)
+func (w *watch) tameHints(now time.Duration, b *bound, r *Record) {
 	b.learn(r.Hint)
 	hint, peer := b.clip(r.Hint), b.clip(r.Hint+r.Shift)
-	w.Hints.learn(e.now, 0)
-	w.Hints.learn(e.now, hint)
+	w.Hints.learn(now, 0)
+	w.Hints.learn(now, hint)
 	r.Hint, r.Shift = w.Hints.clip(hint), w.Hints.clip(peer)-w.Hints.clip(hint)
 }
 

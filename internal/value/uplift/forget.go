@@ -33,6 +33,7 @@ func (e *Estimator) sweep() {
 }
 
 func (e *Estimator) forget(cell Cell) {
+	e.recent = nil
 	delete(e.cells, cell)
 	delete(e.hints, cell)
 	delete(e.watches, cell)
@@ -62,6 +63,7 @@ func (e *Estimator) dropCells() {
 
 // dropCurves makes room, by forgetting the longest idle.
 func (e *Estimator) dropCurves() {
+	e.recent = nil
 	for _, segment := range slices.SortedFunc(maps.Keys(e.curves), func(a, b string) int {
 		return cmp.Or(cmp.Compare(e.curves[a].Used, e.curves[b].Used), cmp.Compare(a, b))
 	})[:dropped] {

@@ -15,16 +15,10 @@ type place struct {
 type places [61]place
 
 func (t *Tally) place(r *Record) *place {
-	sketch := func(name string) int {
-		if name == "" {
-			return 0
-		}
-		return len(name) + 7*int(name[0]) + 31*int(name[len(name)-1])
-	}
 	if t.places == nil {
 		t.places = new(places)
 	}
-	p := &t.places[(sketch(r.Segment)+13*sketch(r.Plan))%len(t.places)]
+	p := &t.places[r.Cell().sketch()%uint32(len(t.places))]
 	if unit := r.Issued / servingSeconds; p.segment == nil || p.unit != unit || p.name != r.Cell() {
 		key, s := t.segment(r.Segment)
 		*p = place{name: r.Cell(), unit: unit, key: Cell{key, nameKey(r.Plan), r.Version}, segment: s}

@@ -30,7 +30,6 @@ const (
 	// formatExtended is added to either if the block has extras, which version 0.3 cannot read.
 	formatExtended = 2
 
-	planes      = 39
 	maxBodySize = 256 << 20
 )
 
@@ -57,35 +56,6 @@ func Compress(data []byte) []byte { return compressor().EncodeAll(data, nil) }
 
 // Decompress is the inverse of Compress.
 func Decompress(data []byte) ([]byte, error) { return decompressor().DecodeAll(data, nil) }
-
-func (r *Row) pack(p *[planes]byte) {
-	le.PutUint64(p[0:], r.user) // The next field overwrites the two unused bytes.
-	le.PutUint64(p[6:], math.Float64bits(r.outcome))
-	le.PutUint32(p[14:], math.Float32bits(r.hint))
-	le.PutUint16(p[18:], r.level)
-	le.PutUint32(p[20:], math.Float32bits(r.probability))
-	le.PutUint32(p[24:], math.Float32bits(r.sampleRate))
-	le.PutUint32(p[28:], r.Issued)
-	le.PutUint32(p[32:], r.cell)
-	p[36] = r.flags
-	le.PutUint16(p[37:], r.shift)
-}
-
-func (r *Row) unpack(p *[planes]byte) {
-	r.user = le.Uint64(p[0:]) & (1<<48 - 1)
-	r.outcome = math.Float64frombits(le.Uint64(p[6:]))
-	r.hint = math.Float32frombits(le.Uint32(p[14:]))
-	r.level = le.Uint16(p[18:])
-	r.probability = math.Float32frombits(le.Uint32(p[20:]))
-	r.sampleRate = math.Float32frombits(le.Uint32(p[24:]))
-	r.Issued = le.Uint32(p[28:])
-	r.cell = le.Uint32(p[32:])
-	r.flags = p[36]
-	r.shift = le.Uint16(p[37:])
-}
-
-// tile is how many rows are transposed at a time, so that each plane is touched a cache line at a time.
-const tile = 64
 
 // AppendTo appends b's quick encoding to out.
 func (b *Block) AppendTo(out []byte) []byte { return b.appendBody(append(out, b.format(formatPlain))) }
@@ -117,19 +87,7 @@ func (b *Block) appendBody(out []byte) []byte {
 	}
 	start := len(out)
 	out = slices.Grow(out, n*planes)[:start+n*planes]
-	var packed [tile][planes]byte
-	for from := 0; from < n; from += tile {
-		count := min(tile, n-from)
-		for i := range count {
-			b.Rows[from+i].pack(&packed[i])
-		}
-		for p := range planes {
-			plane := out[start+p*n+from:][:count]
-			for i := range plane {
-				plane[i] = packed[i][p]
-			}
-		}
-	}
+	writePlanes(out[start:], b.Rows)
 	for i := range b.Rows {
 		if first := &b.Rows[i].refused; b.Rows[i].flags&flagRefused != 0 {
 			out = le.AppendUint32(binary.AppendUvarint(out, uint64(first.cell)), math.Float32bits(first.probability))
@@ -216,25 +174,16 @@ func (b *Block) decodeBody(r *reader) (ok bool) {
 	if r.bad || len(r.rest) < n*planes {
 		return false
 	}
-	fields := r.take(n * planes)
-	var packed [tile][planes]byte
-	for from := 0; from < n; from += tile {
-		count := min(tile, n-from)
-		for p := range planes {
-			for i, v := range fields[p*n+from:][:count] {
-				packed[i][p] = v
-			}
+	readPlanes(r.take(n*planes), b.Rows)
+	for i := range b.Rows {
+		row := &b.Rows[i]
+		if int(row.cell) >= len(b.cells) {
+			return false
 		}
-		for i := range count {
-			row := &b.Rows[from+i]
-			if row.unpack(&packed[i]); int(row.cell) >= len(b.cells) {
-				return false
-			}
-			if first := &row.refused; row.flags&flagRefused != 0 {
-				first.cell = uint32(r.uvarint(uint64(len(b.cells) - 1)))
-				first.probability, first.hint = math.Float32frombits(le.Uint32(r.take(4))), math.Float32frombits(le.Uint32(r.take(4)))
-				first.shift = le.Uint16(r.take(2))
-			}
+		if first := &row.refused; row.flags&flagRefused != 0 {
+			first.cell = uint32(r.uvarint(uint64(len(b.cells) - 1)))
+			first.probability, first.hint = math.Float32frombits(le.Uint32(r.take(4))), math.Float32frombits(le.Uint32(r.take(4)))
+			first.shift = le.Uint16(r.take(2))
 		}
 	}
 	return !r.bad
