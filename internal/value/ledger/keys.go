@@ -29,6 +29,7 @@ const (
 	tableJournal    table = 'j' // entry number: a batch of rows since the last checkpoint
 	tableKeys       table = 'k' // position, newest first: a signing key
 	tableMeta       table = 'm' // the meta record
+	tableSide       table = 'n' // which side entries the journal has
 	tableDoomed     table = 'p' // the latest time that a prune has begun to delete before
 	tableSeen       table = 's' // source and page number: a page of the seen set
 	tableTallies    table = 't' // hour, checksum and index: a piece of a tally

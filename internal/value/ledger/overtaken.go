@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"errors"
+	"math"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -18,6 +19,11 @@ import (
 // overtakenName marks such notices in the seen set. No outcome can have that name.
 const overtakenName = "-"
 
+// sideEntries are the numbers of those since the last checkpoint. Each starts with the number of the entry that follows it.
+type sideEntries struct{ First, Next uint64 }
+
+func sideKey(number uint64) []byte { return tableJournal.key(math.MaxUint64, number) }
+
 // hasNotice reports whether an assignment's notice has come.
 func (s *seenSet) hasNotice(db pebble.Reader, id token.ID) (bool, error) {
 	if p, at, bit, err := s.locate(db, id); err != nil || p.noticed[at]&bit != 0 {
@@ -31,8 +37,9 @@ func (s *store) addOvertaken(db pebble.Reader, batch *pebble.Batch, at time.Dura
 	if err := s.observeOvertaken(db, at, notices); err != nil || len(notices.Rows) == 0 {
 		return err
 	}
-	s.sideEntries++
-	return batch.Set(tableJournal.key(s.meta.Entries, s.sideEntries-1), journalEntry(at, notices), nil)
+	s.side.Next++
+	entry := append(be.AppendUint64(nil, s.meta.Entries), journalEntry(at, notices)...)
+	return errors.Join(batch.Set(sideKey(s.side.Next-1), entry, nil), batch.Set(tableSide.key(), encode(&s.side), nil))
 }
 
 // observeOvertaken leaves only the notices that had not come before.
@@ -57,19 +64,20 @@ func (s *store) observeOvertaken(db pebble.Reader, at time.Duration, notices *bl
 	})
 }
 
-// replayOvertaken replays the side entries that came before an entry of the journal.
-func (s *store) replayOvertaken(db pebble.Reader, entry uint64) error {
-	var notices block.Block
-	for s.sideEntries = 0; len(s.estimators.named) > 0; s.sideEntries++ {
-		at, err := readJournalEntry(db, tableJournal.key(entry, s.sideEntries), &notices)
-		if errors.Is(err, pebble.ErrNotFound) {
-			break
-		} else if err == nil {
-			err = s.observeOvertaken(db, at, &notices)
-		}
-		if err != nil {
-			return err
-		}
+// replayOvertaken replays the side entries from a number on that came before an entry of the journal, and returns the next number.
+func (s *store) replayOvertaken(db pebble.Reader, next, entry uint64) (_ uint64, err error) {
+	for due := s.estimators.zero != nil; due && err == nil && next < s.side.Next; {
+		err = get(db, sideKey(next), func(side []byte) error {
+			if due = be.Uint64(side) <= entry; !due {
+				return nil
+			}
+			next++
+			var notices block.Block
+			if err := notices.Decode(side[16:]); err != nil {
+				return err
+			}
+			return s.observeOvertaken(db, time.Duration(be.Uint64(side[8:])), &notices)
+		})
 	}
-	return nil
+	return next, err
 }

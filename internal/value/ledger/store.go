@@ -86,8 +86,7 @@ type store struct {
 	doomedBefore int64
 	// The tallies cover all blocks before tallied. Those before thinned may have lost notices.
 	tallied, thinned uint64
-	// sideEntries have been written since the journal's last entry; see overtaken.go.
-	sideEntries uint64
+	side             sideEntries
 	// debris is what the last step of a prune left.
 	debris []debris
 }
@@ -104,7 +103,8 @@ func load(db pebble.Reader, l layout, e estimators) (*store, error) {
 		return nil, fmt.Errorf("the ledger's data has format %d, and this build reads up to %d", s.meta.Format, extendedFormat)
 	}
 	err = errors.Join(err, getIfPresent(db, tableCounted.key(), decode(&s.countedBefore)), getIfPresent(db, tableDoomed.key(), decode(&s.doomedBefore)),
-		getIfPresent(db, tableTallied.key(), decode(&s.tallied)), getIfPresent(db, tableThinned.key(), decode(&s.thinned)))
+		getIfPresent(db, tableTallied.key(), decode(&s.tallied)), getIfPresent(db, tableThinned.key(), decode(&s.thinned)),
+		getIfPresent(db, tableSide.key(), decode(&s.side)))
 	if e.zero != nil {
 		err = errors.Join(err, getIfPresent(db, tableEstimators.key(), s.estimators.decode))
 	}
@@ -121,27 +121,29 @@ func load(db pebble.Reader, l layout, e estimators) (*store, error) {
 // replayJournal asks for each entry by its number, so that a peer's database can stand in for a damaged one.
 func (s *store) replayJournal(db pebble.Reader) error {
 	var rows block.Block
-	for number := s.meta.CheckpointEntries; number < s.meta.Entries; number++ {
-		if err := s.replayEntry(db, number, &rows); err != nil {
+	for number, side := s.meta.CheckpointEntries, s.side.First; number <= s.meta.Entries; number++ {
+		var err error
+		if side, err = s.replayOvertaken(db, side, number); err == nil && number < s.meta.Entries {
+			err = get(db, tableJournal.key(number), func(entry []byte) error { return s.replayEntry(db, number, entry, &rows) })
+		}
+		if err != nil {
 			return fmt.Errorf("journal entry %d: %w", number, err)
 		}
 	}
-	return s.replayOvertaken(db, s.meta.Entries)
+	return nil
 }
 
-func (s *store) replayEntry(db pebble.Reader, number uint64, rows *block.Block) error {
-	if err := s.replayOvertaken(db, number); err != nil {
+func (s *store) replayEntry(db pebble.Reader, number uint64, entry []byte, rows *block.Block) error {
+	if err := rows.Decode(entry[8:]); err != nil {
 		return err
 	}
-	at, err := readJournalEntry(db, tableJournal.key(number), rows)
-	for i := 0; err == nil && i < len(rows.Rows); i++ {
-		row := rows.Rows[i]
-		_, err = s.seen.add(db, &row, rows.Name(&row))
+	for _, row := range rows.Rows {
+		if _, err := s.seen.add(db, &row, rows.Name(&row)); err != nil {
+			return err
+		}
 	}
-	if err == nil {
-		err = s.observe(db, at, rows)
-	}
-	if err == nil && number >= s.meta.OpenEntry {
+	err := s.observe(db, time.Duration(be.Uint64(entry)), rows)
+	if number >= s.meta.OpenEntry {
 		s.open.Extend(rows)
 	}
 	return err
@@ -149,14 +151,6 @@ func (s *store) replayEntry(db pebble.Reader, number uint64, rows *block.Block) 
 
 func journalEntry(at time.Duration, rows *block.Block) []byte {
 	return rows.AppendTo(be.AppendUint64(nil, uint64(at)))
-}
-
-func readJournalEntry(db pebble.Reader, key []byte, rows *block.Block) (at time.Duration, err error) {
-	err = get(db, key, func(entry []byte) error {
-		at = time.Duration(be.Uint64(entry))
-		return rows.Decode(entry[8:])
-	})
-	return at, err
 }
 
 // observe shows new rows to the estimators, and then leaves those that are to be stored.
@@ -222,7 +216,7 @@ func (s *store) add(db pebble.Reader, batch *pebble.Batch, at time.Duration, row
 	if err := batch.Set(tableJournal.key(s.meta.Entries), journalEntry(at, rows), nil); err != nil {
 		return nil, err
 	}
-	s.meta.Entries, s.sideEntries = s.meta.Entries+1, 0
+	s.meta.Entries++
 	if err := s.observe(db, at, rows); err != nil {
 		return nil, err
 	}
@@ -281,6 +275,10 @@ func (s *store) checkpoint(batch *pebble.Batch) error {
 	saved, err := s.estimators.encode()
 	err = errors.Join(err, s.seal(batch), s.seen.save(batch, s.meta.Format),
 		batch.Set(tableEstimators.key(), saved, nil), tableJournal.clear(batch))
-	s.meta.CheckpointBlocks, s.meta.CheckpointEntries, s.sideEntries = s.meta.Blocks, s.meta.Entries, 0
+	if s.side.First < s.side.Next {
+		s.side.First = s.side.Next
+		err = errors.Join(err, batch.Set(tableSide.key(), encode(&s.side), nil))
+	}
+	s.meta.CheckpointBlocks, s.meta.CheckpointEntries = s.meta.Blocks, s.meta.Entries
 	return err
 }
