@@ -207,7 +207,8 @@ func (c *cellTally) add(r *Record, n, y float64) {
 // uplift returns nil if there is too little data.
 //
 // The curve's slope rests on the few untreated requests, and may be noise that large hints magnify.
-// It is used only if it leaves the arms quieter than no slope does.
+// It is used only if it leaves the arms quieter than the controls' weighted mean does. The mean of all untreated
+// requests would not do, because those that get a plan may be unlike most of them.
 func (c *cellTally) uplift(baseline squares) *Interval {
 	if !c.arms.enough() {
 		return nil
@@ -218,7 +219,7 @@ func (c *cellTally) uplift(baseline squares) *Interval {
 		delivered := c.byRequest.total()[3]
 		return interval(estimate, variance+luck/(delivered*delivered), c.arms.unseen()*c.arms[1].weight/delivered), shown + lacking
 	}
-	flat, flatNoise := under(baseline.Y/baseline.N, 0)
+	flat, flatNoise := under(c.arms[0].mean(), 0)
 	if sloped, noise := under(fitLine(baseline.N, baseline.L, baseline.LL, baseline.Y, baseline.LY)); noise < flatNoise {
 		return sloped
 	}
