@@ -48,9 +48,9 @@ func (r *valueReport) noteOutcome(s uplift.Summary) {
 		if p.BySize {
 			where += " by size"
 		}
-		r.note(true, "%sAbout %.0f%% of outcomes%s, or more, seem to be still on their way: requests since %s have clearly fewer than earlier ones. "+
-			"The estimates may be wrong until they arrive. Wait, or give --until a time before that. "+
-			"If outcomes really became rarer then, as they may when a plan is withdrawn, none is missing.", of, 100*p.Share, where, p.Since.Format(time.RFC3339))
+		r.note(true, "%sRequests since %s have clearly fewer outcomes than earlier ones that got the same kind of reply. "+
+			"Either outcomes became rarer then, or about %.0f%% of outcomes%s, or more, are still on their way. "+
+			"In that case the estimates may be wrong until they arrive: wait, or give --until a time before that.", of, p.Since.Format(time.RFC3339), 100*p.Share, where)
 	}
 	var causes []string
 	for _, v := range s.Plans {

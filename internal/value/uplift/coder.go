@@ -14,6 +14,8 @@ type coder struct {
 	reading bool
 	// skipCounts leaves out what the sums say of the number of requests; see [Hour].
 	skipCounts bool
+	// firstFormat says that the timelines do not tell enhanced replies apart.
+	firstFormat bool
 	// bad is set once a read has run out of data. Reads then give zeros.
 	bad bool
 }

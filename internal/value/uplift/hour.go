@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	hourFormat = 1
+	firstHourFormat, hourFormat = 1, 2
 	// OpenSeconds is how long after a request its notice is expected. An Hour keeps younger times apart, in case another version turns out to have served then.
 	OpenSeconds = 30
 )
@@ -164,7 +164,7 @@ func (h *Hour) Merge(rollouts, sums []byte) error {
 			return err
 		}
 	}
-	c := coder{data: sums, reading: true}
+	c := coder{data: sums, reading: true, firstFormat: len(rollouts) > 0 && rollouts[0] == firstHourFormat}
 	if h.code(&c); c.bad || len(c.data) > 0 {
 		return errBadHour
 	}

@@ -66,7 +66,10 @@ func (l timeline) code(c *coder) {
 	eachKey(c, l, func(at int64) {
 		at = c.integer(at)
 		a := l[at]
-		if c.sum(&a.requests, &a.outcomes, &a.size); l != nil {
+		if c.sum(&a.requests, &a.outcomes, &a.size); !c.firstFormat {
+			c.sum(&a.enhanced, &a.ofEnhanced)
+		}
+		if l != nil {
 			l[at] = a
 		}
 	})

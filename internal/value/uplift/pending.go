@@ -20,13 +20,40 @@ const (
 )
 
 // answered counts the requests of some time, their outcomes, and the sum of the outcomes' sizes.
-type answered struct{ requests, outcomes, size float64 }
+type answered struct {
+	requests, outcomes, size float64
+	// These are the enhanced replies among the requests, and their outcomes.
+	enhanced, ofEnhanced float64
+}
 
 func (a answered) plus(k float64, b answered) answered {
-	return answered{a.requests + k*b.requests, a.outcomes + k*b.outcomes, a.size + k*b.size}
+	return answered{a.requests + k*b.requests, a.outcomes + k*b.outcomes, a.size + k*b.size, a.enhanced + k*b.enhanced, a.ofEnhanced + k*b.ofEnhanced}
 }
 
 func (a answered) rate() float64 { return a.outcomes / a.requests }
+
+// amongLike compares enhanced replies, and the others, each only with their like, so that a change in how many are enhanced shows no fall.
+// It gives the fall in standard errors, by the test of Mantel and Haenszel, and the outcomes that the later requests would have without it.
+func (a answered) amongLike(later answered) (sigmas, due float64) {
+	kinds := func(a answered) [2]answered {
+		enhanced := answered{requests: a.enhanced, outcomes: a.ofEnhanced}
+		return [2]answered{enhanced, a.plus(-1, enhanced)}
+	}
+	var lack, variance float64
+	for i, before := range kinds(a) {
+		if after := kinds(later)[i]; before.requests == 0 {
+			due += after.requests * a.rate()
+		} else if after.requests > 0 {
+			due += after.requests * before.rate()
+			weight := 1 / (1/before.requests + 1/after.requests)
+			lack, variance = lack+weight*(before.rate()-after.rate()), variance+weight*before.plus(1, after).variance()
+		}
+	}
+	return lack / math.Sqrt(variance), due
+}
+
+// variance has a floor, which keeps a few missing outcomes from looking like proof where nearly every request has one.
+func (a answered) variance() float64 { return a.rate() * max(1-a.rate(), leastPending) }
 
 func (a answered) sizeRate() float64 { return a.size / a.requests }
 
@@ -39,7 +66,8 @@ func (l timeline) add(r *Record) {
 		return
 	}
 	at := r.Issued / pendingSeconds
-	own := answered{indicator(r.First), indicator(r.HasOutcome), indicator(r.HasOutcome) * math.Abs(r.Outcome)}
+	requests, outcomes, enhanced := indicator(r.First), indicator(r.HasOutcome), indicator(r.Delivered)
+	own := answered{requests, outcomes, outcomes * math.Abs(r.Outcome), enhanced * requests, enhanced * outcomes}
 	if l[at] = l[at].plus(1, own); len(l) >= maxTimes {
 		l.thin()
 	}
@@ -56,7 +84,7 @@ func (l timeline) thin() {
 	}
 }
 
-// Pending is the outcomes that seem to be still on their way.
+// Pending is a fall in the latest outcomes that the share of enhanced replies does not explain. They may be on their way.
 type Pending struct {
 	// Segment is set if the lack shows only in some segments. It is the one that lacks most.
 	Segment *string `json:"segment,omitempty"`
@@ -109,13 +137,17 @@ func (l timeline) pending(leastSigmas float64) *Pending {
 	}
 	var pending *Pending
 	clearest := leastSigmas
-	// The floor keeps a few missing outcomes from looking like proof where nearly every request has one.
-	variance := all.rate() * max(1-all.rate(), leastPending)
 	for _, at := range times {
 		after := all.plus(-1, before)
-		sigmas := (before.rate() - after.rate()) / math.Sqrt(variance*(1/before.requests+1/after.requests))
+		sigmas := (before.rate() - after.rate()) / math.Sqrt(all.variance()*(1/before.requests+1/after.requests))
+		like, due := before.amongLike(after)
+		if like < sigmas {
+			sigmas = like
+		}
 		for i, rate := range []func(answered) float64{answered.rate, answered.sizeRate} {
-			if share := 1 - rate(all)/rate(before); sigmas > clearest && rate(after) < pendingRatio*rate(before) && share > leastPending {
+			usual := rate(before) * min(due/(after.requests*before.rate()), 1)
+			share := after.requests * (usual - rate(after)) / (before.requests*rate(before) + after.requests*usual)
+			if sigmas > clearest && rate(after) < pendingRatio*usual && share > leastPending {
 				pending, clearest = &Pending{Since: time.Unix(at*pendingSeconds, 0).UTC(), Share: share, BySize: i == 1}, sigmas
 			}
 		}

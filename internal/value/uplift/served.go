@@ -79,7 +79,7 @@ func (all Rollouts) JoinWhole(others Rollouts) {
 // Merge adds what [Hour.Encode] gave.
 func (all Rollouts) Merge(data []byte) error {
 	c := coder{data: data, reading: true}
-	if c.take(1)[0] != hourFormat {
+	if format := c.take(1)[0]; format < firstHourFormat || format > hourFormat {
 		return errBadHour
 	}
 	if all.code(&c); c.bad {

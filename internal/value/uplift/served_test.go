@@ -55,6 +55,22 @@ func TestOutcomesOnTheirWayAreNoticed(t *testing.T) {
 	}
 }
 
+// A plan that triples clicks is withdrawn after 200 s.
+func TestAWithdrawalIsNotTakenForOutcomesOnTheirWay(t *testing.T) {
+	for _, late := range []int64{0, 45} {
+		got := tallied(uplift.NewTally(true), func(r *uplift.Record, random *rand.Rand) {
+			clicks := 0.1
+			if r.Delivered = r.Treated && (r.Issued < 200 || random.IntN(100) == 0); r.Delivered {
+				clicks = 0.3
+			}
+			r.HasOutcome, r.Outcome = r.Issued < 300-late && random.Float64() < clicks, 1
+		}).Pending()
+		if (got != nil) != (late > 0) || got != nil && (got.Since.Unix() != 255 || math.Abs(got.Share-4.5/58) > 0.01) {
+			t.Errorf("outcomes %d s late: %v", late, got)
+		}
+	}
+}
+
 func BenchmarkAMillionSegments(b *testing.B) {
 	for b.Loop() {
 		tally := uplift.NewTally(false)
