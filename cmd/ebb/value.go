@@ -67,6 +67,18 @@ type planAccount struct {
 // A net value is given if the replies behind the value and behind the cost are within this factor of each other.
 const repliesWithin = 1.25
 
+// tallied moves an age back to where one of the ledger's tallies begins, unless it is short or the records are few.
+func (m moment) tallied(records uint64) time.Time {
+	const quickToRead = 10_000_000
+	switch {
+	case m.coarse():
+		return m.Truncate(time.Hour)
+	case m.ago >= ledgerclient.FineTally && records > quickToRead:
+		return m.Truncate(ledgerclient.FineTally)
+	}
+	return m.Time
+}
+
 func (c *valueCmd) Run(ctx context.Context, out *console) error {
 	if !(c.Worth > 0) || math.IsInf(c.Worth, 0) {
 		return badInput(fmt.Errorf("--worth must be a number above 0, not %v", c.Worth))
@@ -80,16 +92,14 @@ func (c *valueCmd) Run(ctx context.Context, out *console) error {
 		report.Notes = append(report.Notes, "There are no costs: "+cause)
 	}
 
-	period, whole := c.periodFlags, c.periodFlags == periodFlags{}
-	for _, m := range []*moment{&period.Since, &period.Until} {
-		if m.coarse() {
-			m.Time = m.Truncate(time.Hour)
-			report.note(true, "%g hours ago is taken as %s, the start of that hour.", m.ago.Hours(), utc(m.Unix()))
-		}
-	}
+	whole := c.periodFlags == periodFlags{}
 	missing := c.missing(&report)
+	var asked ledgerclient.Query
 	var measured *ledgerclient.Report
-	if err := c.read(ctx, out, period, func(ledger *ledgerclient.Client, q ledgerclient.Query) (err error) {
+	if err := c.read(ctx, out, c.periodFlags, func(ledger *ledgerclient.Client, q ledgerclient.Query) (err error) {
+		rows := ledger.DescribeAll(ctx, []string{q.Node}, c.Timeout).Nodes[0].Info.GetRows()
+		q.Since, q.Until = c.Since.tallied(rows), c.Until.tallied(rows)
+		asked = q
 		ask := ledger.Report
 		if c.Scan {
 			ask = ledger.ScanReport
@@ -99,6 +109,8 @@ func (c *valueCmd) Run(ctx context.Context, out *console) error {
 	}); err != nil {
 		return err
 	}
+	report.noteRounding(c.Since, asked.Since)
+	report.noteRounding(c.Until, asked.Until)
 	report.noteLedger(measured)
 	byOutcome := map[string][]uplift.PlanValue{}
 	for _, s := range measured.Outcomes {

@@ -21,6 +21,10 @@ func (r *valueReport) note(when bool, format string, args ...any) {
 
 func utc(unix int64) string { return time.Unix(unix, 0).UTC().Format(time.RFC3339) }
 
+func (r *valueReport) noteRounding(given moment, used time.Time) {
+	r.note(!used.Equal(given.Time), "%v ago is taken as %s, where one of the ledger's tallies begins. To be exact, give a time.", given.ago, utc(used.Unix()))
+}
+
 // noteLedger says what the report rests on, where that is not simply all of the period's records.
 func (r *valueReport) noteLedger(from *ledgerclient.Report) {
 	r.note(from.PrunedBefore > 0, "The ledger has been pruned. Value counts the records that are left, and cost the whole life of each version.")

@@ -31,7 +31,7 @@ func (s service) keepStep(ctx context.Context, before int64, cursor []byte) (nex
 		_, err := s.propose(ctx, commandClose.with(uint64(before), nil))
 		return tableKept.key(s.machine.meta.Load().Blocks), err
 	}
-	if _, whole, err := s.tallyRound(ctx, be.Uint64(cursor[1:])); !whole {
+	if _, whole, err := s.tallyRound(ctx, hourly, be.Uint64(cursor[1:])); !whole {
 		return cursor, err
 	}
 	written, err := s.proposeFromView(ctx, func(_ context.Context, db pebble.Reader) ([][]byte, error) { return keepSome(db, s.cfg.layout, before) })

@@ -28,9 +28,12 @@ const (
 	tableSummaries  table = 'i' // block number: its summary
 	tableJournal    table = 'j' // entry number: a batch of rows since the last checkpoint
 	tableKeys       table = 'k' // position, newest first: a signing key
+	tableFineReach  table = 'l' // what the fine tallies cover
 	tableMeta       table = 'm' // the meta record
 	tableSide       table = 'n' // which side entries the journal has
 	tableDoomed     table = 'p' // the latest time that a prune has begun to delete before
+	tableFineHeads  table = 'q' // five minutes' number: the head of their tally
+	tableFine       table = 'r' // that number, checksum and index: a piece of their tally
 	tableSeen       table = 's' // source and page number: a page of the seen set
 	tableTallies    table = 't' // hour, checksum and index: a piece of a tally
 	tableUpload     table = 'u' // offset: a piece of the estimators that are being restored

@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"maps"
 	"math"
 	"runtime"
 	"slices"
@@ -89,30 +88,42 @@ func makeReport(ctx context.Context, db pebble.Reader, l layout, request *ebbv1.
 
 // cover makes tallies of all the records in [since, until), and returns their heads.
 func (t *tallier) cover(ctx context.Context, since, until int64) (tallyHeads, error) {
-	first, last := hourOf(since+hourSeconds-1), hourOf(until)
+	first, last := hourly.firstFrom(since), hourOf(until)
 	if since <= t.store.doomedBefore {
 		since, first = t.store.doomedBefore, hourOf(t.store.doomedBefore)
 	}
+	heads := tallyHeads{}
+	err := t.coverWhole(ctx, heads, first, last)
+	for _, hour := range slices.Compact([]int64{hourOf(since), last}) {
+		if err == nil && (hour < first || hour >= last) {
+			err = t.coverPart(ctx, heads, max(since, hour*hourSeconds), min(until, (hour+1)*hourSeconds))
+		}
+	}
+	return heads, err
+}
+
+// coverWhole brings the tallies of the hours in [first, last) up to date, and adds them to heads.
+func (t *tallier) coverWhole(ctx context.Context, heads tallyHeads, first, last int64) error {
 	for first < last && t.tallied < t.end {
 		if err := t.advance(ctx, t.end, first, last); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	heads := maps.Clone(t.heads)
-	maps.DeleteFunc(heads, func(hour int64, _ tallyHead) bool { return hour < first || hour >= last })
-	for _, hour := range slices.Compact([]int64{hourOf(since), last}) {
-		from, to := max(since, hour*hourSeconds), min(until, (hour+1)*hourSeconds)
-		if from >= to || first <= hour && hour < last {
-			continue
+	for hour, h := range t.heads {
+		if first <= hour && hour < last {
+			heads[hour] = h
 		}
-		d, err := t.remake(ctx, from, to, endOfTime)
-		if err != nil {
-			return nil, err
-		}
-		t.fresh[hour] = d.encode(tallyHead{Hour: hour})
-		heads[hour] = t.fresh[hour].tallyHead
 	}
-	return heads, nil
+	return nil
+}
+
+// facts adds up those of an hour, or of its parts.
+func (heads tallyHeads) facts(hour int64) uint64 {
+	sum := heads[hour].Facts
+	for part := fine.number(hourly.start(hour)); fine.start(part) < hourly.start(hour+1); part++ {
+		sum += heads[part].Facts
+	}
+	return sum
 }
 
 // addKept puts kept tallies among the heads. If a restore has brought records into such an hour, it may or may not have
@@ -120,7 +131,7 @@ func (t *tallier) cover(ctx context.Context, since, until int64) (tallyHeads, er
 func addKept(db pebble.Reader, heads tallyHeads, since, until int64, report *ledgerclient.Report) error {
 	kept, err := readHeads(db, tableKeptHeads)
 	for hour, h := range kept {
-		switch from, to, records := hour*hourSeconds, (hour+1)*hourSeconds, heads[hour].Facts; {
+		switch from, to, records := hour*hourSeconds, (hour+1)*hourSeconds, heads.facts(hour); {
 		case to <= since || from >= until:
 		case from < since || to > until:
 			if records == 0 {

@@ -86,6 +86,7 @@ type store struct {
 	doomedBefore int64
 	// The tallies cover all blocks before tallied. Those before thinned may have lost notices.
 	tallied, thinned uint64
+	fine             reach
 	side             sideEntries
 	// debris is what the last step of a prune left.
 	debris []debris
@@ -104,7 +105,7 @@ func load(db pebble.Reader, l layout, e estimators) (*store, error) {
 	}
 	err = errors.Join(err, getIfPresent(db, tableCounted.key(), decode(&s.countedBefore)), getIfPresent(db, tableDoomed.key(), decode(&s.doomedBefore)),
 		getIfPresent(db, tableTallied.key(), decode(&s.tallied)), getIfPresent(db, tableThinned.key(), decode(&s.thinned)),
-		getIfPresent(db, tableSide.key(), decode(&s.side)))
+		getIfPresent(db, tableFineReach.key(), decode(&s.fine)), getIfPresent(db, tableSide.key(), decode(&s.side)))
 	if e.zero != nil {
 		err = errors.Join(err, getIfPresent(db, tableEstimators.key(), s.estimators.decode))
 	}

@@ -22,8 +22,10 @@ type tallier struct {
 	// end is the first block that is left out of a tally that is made anew.
 	end uint64
 
-	// The tallies cover all blocks before tallied. An hour that has none has no rows there.
+	grain grain
+	// The tallies cover all blocks before tallied, from a time of issue on. An hour that has none has no rows there.
 	tallied uint64
+	from    int64
 	heads   tallyHeads
 	fresh   map[int64]tally // Those that are not in the database.
 
@@ -43,8 +45,7 @@ func newTallier(db pebble.Reader, l layout, levels uplift.Levels) (*tallier, err
 	if err != nil {
 		return nil, err
 	}
-	heads, err := readHeads(db, tableHeads)
-	t := &tallier{db: db, store: s, levels: levels, progress: unheard, end: s.meta.Blocks, tallied: s.tallied, heads: heads, fresh: map[int64]tally{}}
+	t, err := (&tallier{db: db, store: s, levels: levels, progress: unheard, end: s.meta.Blocks, fresh: map[int64]tally{}}).of(hourly)
 	if err != nil || len(levels) > 0 {
 		return t, err
 	}
@@ -53,6 +54,14 @@ func newTallier(db pebble.Reader, l layout, levels uplift.Levels) (*tallier, err
 		err = errors.Join(err, getIfPresent(db, tableBlocks.key(number), t.rows.Decode), t.rows.Slice(0, min(len(t.rows.Rows), 1<<14)).Each(levels.Learn))
 	}
 	return t, errors.Join(err, s.open.Each(levels.Learn))
+}
+
+// of returns a tallier of the same snapshot that starts from a grain's stored tallies.
+func (t *tallier) of(g grain) (other *tallier, err error) {
+	other = new(*t)
+	other.grain, other.tallied, other.from, other.rows = g, t.store.reach(g).Tallied, t.store.reach(g).From, block.Block{}
+	other.heads, err = readHeads(t.db, g.heads)
+	return other, err
 }
 
 func (t *tallier) tally(hour int64) (tally, error) {
@@ -64,7 +73,7 @@ func (t *tallier) tally(hour int64) (tally, error) {
 
 // span is what prunes have left of an hour.
 func (t *tallier) span(hour int64) (from, to int64) {
-	return max(hour*hourSeconds, t.store.doomedBefore), (hour + 1) * hourSeconds
+	return max(t.grain.start(hour), t.from), t.grain.start(hour + 1)
 }
 
 // eachBlock visits the blocks in [from, to) that may have rows from [since, until). visit may change the rows, and end early with io.EOF.
@@ -114,7 +123,7 @@ const leastBlocks = 8
 // advance takes the tallies of the hours in [first, last) towards the block to. It stops short if they would take too much memory.
 func (t *tallier) advance(ctx context.Context, to uint64, first, last int64) error {
 	drafts, reached := map[int64]*draft{}, to
-	since, until := max(first*hourSeconds, t.store.doomedBefore), last*hourSeconds
+	since, until := max(t.grain.start(first), t.from), t.grain.start(last)
 	t.arrived = new(idFilter)
 	// The rows just outside the period may be neighbors of those in it.
 	err := t.eachBlock(ctx, t.tallied, to, since-hourSeconds, until+hourSeconds, func(number uint64, rows *block.Block) error {
@@ -163,8 +172,8 @@ func (t *tallier) addBlock(drafts map[int64]*draft, number uint64, rows *block.B
 		if err != nil || issued < since || issued >= until {
 			return false
 		}
-		if hour != hourOf(issued) {
-			if hour, own = hourOf(issued), nil; number >= t.heads[hour].Through {
+		if hour != t.grain.number(issued) {
+			if hour, own = t.grain.number(issued), nil; number >= t.heads[hour].Through {
 				if drafts[hour] == nil {
 					drafts[hour], err = t.reopen(hour)
 				}

@@ -46,7 +46,7 @@ func (h *tallyHead) tables() (heads, pieces table) {
 	if h.Kept {
 		return tableKeptHeads, tableKept
 	}
-	return tableHeads, tableTallies
+	return grainOf(h.Hour).heads, grainOf(h.Hour).pieces
 }
 
 func (h *tallyHead) pieces() uint64 { return max((h.Size+pieceBytes-1)/pieceBytes, 1) }
@@ -77,10 +77,10 @@ func readHeads(db pebble.Reader, t table) (tallyHeads, error) {
 	})
 }
 
-// digest tells whether two nodes have the same tallies of the hours that no prune has ended.
-func (heads tallyHeads) digest(doomedBefore int64) (sum uint64) {
+// digest tells whether two nodes have the same tallies from an hour on.
+func (heads tallyHeads) digest(first int64) (sum uint64) {
 	for _, hour := range slices.Sorted(maps.Keys(heads)) {
-		if hour >= hourOf(doomedBefore) {
+		if hour >= first {
 			sum = ledgerclient.UpdateChecksum(sum, encode(new(heads[hour])))
 		}
 	}
@@ -102,6 +102,7 @@ func readTally(db pebble.Reader, h tallyHead) (tally, error) {
 }
 
 // A tallyStep brings a piece of a tally, or else says that the tallies cover all blocks before Tallied.
+// Its head then has only the first hour that they cover, and the time.
 type tallyStep struct {
 	Head            tallyHead
 	Index           uint64
@@ -111,10 +112,12 @@ type tallyStep struct {
 // proposal has the form of a step of a prune that deletes nothing. Version 0.3 passes over that,
 // so tallies alone do not keep a group from going back to it.
 func (s tallyStep) proposal(piece []byte) []byte {
-	return commandPrune.with(0, slices.Concat(tableTallies.key(), encode(&s), piece))
+	return commandPrune.with(0, slices.Concat(grainOf(s.Head.Hour).pieces.key(), encode(&s), piece))
 }
 
-func isTallyStep(cursor []byte) bool { return len(cursor) > 0 && tableTallies.holds(cursor) }
+func isTallyStep(cursor []byte) bool {
+	return len(cursor) > 0 && (hourly.pieces.holds(cursor) || fine.pieces.holds(cursor))
+}
 
 var tallyStepBytes = len(encode(&tallyStep{}))
 
@@ -127,18 +130,20 @@ func (s *store) takeTallyStep(db pebble.Reader, batch *pebble.Batch, body []byte
 	if step.Tallied == 0 {
 		return s.takePiece(db, batch, step.Head, step.Index, body[1+tallyStepBytes:])
 	}
-	heads, err := readHeads(db, tableHeads)
-	if err != nil || step.Tallied < s.tallied || heads.digest(s.doomedBefore) != step.Digest {
+	g := grainOf(step.Head.Hour)
+	had := s.reach(g)
+	from := max(had.From, step.Head.From)
+	heads, err := readHeads(db, g.heads)
+	if err != nil || step.Tallied < had.Tallied || heads.digest(g.number(from)) != step.Digest {
 		return false, err
 	}
-	s.tallied = step.Tallied
-	return true, batch.Set(tableTallied.key(), encode(&s.tallied), nil)
+	return true, s.setReach(batch, g, reach{step.Tallied, from})
 }
 
 // takePiece replaces the hour's tally once the last piece has come.
 func (s *store) takePiece(db pebble.Reader, batch *pebble.Batch, h tallyHead, index uint64, piece []byte) (taken bool, err error) {
 	heads, pieces := h.tables()
-	if heads == tableHeads && (h.Through < s.tallied || h.From < s.doomedBefore) {
+	if g := grainOf(h.Hour); heads == g.heads && (h.Through < s.reach(g).Tallied || h.From < s.reach(g).From) {
 		return false, nil
 	}
 	hour := uint64(h.Hour)

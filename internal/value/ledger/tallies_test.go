@@ -108,9 +108,12 @@ func (b bare) read(t *testing.T, request *ebbv1.ScanRequest, counted int64) (rec
 
 // tally does a round of the leader's, of which only so many proposals reach the log.
 func (b bare) tally(t *testing.T, proposals int) {
+	b.tallyBy(t, hourly, proposals)
+}
+
+func (b bare) tallyBy(t *testing.T, g grain, proposals int) {
 	tallier := must(newTallier(b.db, b.layout, uplift.Levels{}))
-	must(0, tallier.advance(t.Context(), tallier.end, 0, hourOf(endOfTime)))
-	all := tallier.proposals()
+	all := must(tallier.round(t.Context(), g, tallier.end, historyStart+fineFor+1000)).proposals()
 	for _, proposal := range all[:min(proposals, len(all))] {
 		if len(b.apply(proposal)) == 0 {
 			t.Fatal("a tally was refused")
@@ -188,7 +191,7 @@ func TestTalliesSayWhatAScanDoes(t *testing.T) {
 	for seed := range uint64(*tallySeeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			random := rand.New(rand.NewPCG(seed, 1))
+			random, finely := rand.New(rand.NewPCG(seed, 1)), rand.New(rand.NewPCG(seed, 2))
 			b, plain := newBare(smallLayout, 4<<20), newBare(smallLayout, 4<<20)
 			defer func() { b.db.Close(); plain.db.Close() }()
 			var visibleFrom, keptBefore int64
@@ -259,6 +262,9 @@ func TestTalliesSayWhatAScanDoes(t *testing.T) {
 					}
 					b.prune(keptBefore)
 				}
+				if finely.IntN(2) == 0 { // The leader may be killed.
+					b.tallyBy(t, fine, []int{2, math.MaxInt, math.MaxInt}[finely.IntN(3)])
+				}
 				if random.IntN(5) == 0 {
 					since := historyStart + random.Int64N(elapsed/2+1)
 					check(since, since+1500+random.Int64N(historySeconds))
@@ -279,5 +285,32 @@ func TestTalliesSayWhatAScanDoes(t *testing.T) {
 			check(0, endOfTime)
 			check(historyStart+2*hourSeconds, endOfTime)
 		})
+	}
+}
+
+// rowsRead is how many a report on a period reads.
+func (b bare) rowsRead(t *testing.T, since, until int64) (read int) {
+	must(makeReport(t.Context(), b.db, b.layout, &ebbv1.ValueReportRequest{Since: since, Until: until}, func(rows int) error {
+		read += rows
+		return nil
+	}))
+	return read
+}
+
+func TestAReportOnAPartOfAnHourReadsNoRecord(t *testing.T) {
+	t.Parallel()
+	b := newBare(smallLayout, 4<<20)
+	defer b.db.Close()
+	for some := range slices.Chunk(history(rand.New(rand.NewPCG(1, 1)), historyStart, 2000), 400) {
+		b.add(some)
+	}
+	b.apply(commandClose.with(0, nil))
+	b.tallyBy(t, hourly, math.MaxInt)
+	b.tallyBy(t, fine, math.MaxInt)
+	if read := b.rowsRead(t, historyStart+3000, historyStart+2*hourSeconds+900); read > 0 {
+		t.Errorf("it read %d", read)
+	}
+	if heads := must(readHeads(b.db, fine.heads)); len(heads) != (historySeconds-900)/300 {
+		t.Errorf("there are %d fine tallies, though the first three are too old", len(heads))
 	}
 }

@@ -36,7 +36,12 @@ func (s service) thinRound(ctx context.Context) (rest time.Duration, err error) 
 	}
 	var proposals [][]byte
 	err = s.group.View(ctx, func(ctx context.Context, db pebble.Reader) (err error) {
-		from, to := s.machine.thinnedAndTallied()
+		from, to, finely := s.machine.thinnedAndTallied()
+		if busy, err := wantsFine(db, s.cfg.layout, s.surelyNow()); err != nil {
+			return err
+		} else if busy {
+			to = min(to, finely)
+		}
 		proposals, err = thinBlocks(ctx, db, s.cfg.layout, from, to, s.surelyNow())
 		return err
 	})
@@ -55,10 +60,10 @@ func (s service) thinRound(ctx context.Context) (rest time.Duration, err error) 
 	return rest, err
 }
 
-func (m *machine) thinnedAndTallied() (thinned, tallied uint64) {
+func (m *machine) thinnedAndTallied() (thinned, tallied, finely uint64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.store.thinned, m.store.tallied
+	return m.store.thinned, m.store.tallied, m.store.fine.Tallied
 }
 
 // thinBlocks returns a proposal for each of the first blocks in [from, to) that are old enough.
@@ -111,7 +116,7 @@ func (s *store) thin(db pebble.Reader, batch *pebble.Batch, number uint64, body 
 func (n *Node) freeThinned(ctx context.Context) {
 	var next uint64
 	for wait.Sleep(ctx, usualRest) {
-		thinned, _ := n.machine.thinnedAndTallied()
+		thinned, _, _ := n.machine.thinnedAndTallied()
 		perFile := n.disk.own.Load().blocksPerFile()
 		if next == 0 { // An earlier run has done all but the last few.
 			next = (thinned - min(thinned, 4*thinRoundBlocks)) / perFile * perFile

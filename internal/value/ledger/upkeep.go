@@ -25,8 +25,17 @@ const (
 	tallyBytesPerSecond = 1 << 20
 )
 
-// upkeep is the leader's work in the background.
-type upkeep struct {
+// upkeep is the state of the leader's work in the background.
+type upkeep struct{ hourly, fine tallying }
+
+func (u *upkeep) of(g grain) *tallying {
+	if g == fine {
+		return &u.fine
+	}
+	return &u.hourly
+}
+
+type tallying struct {
 	mu     sync.Mutex // Held for a round of tallying.
 	levels uplift.Levels
 
@@ -39,7 +48,11 @@ var errOvertaken = errors.New("another change to the ledger has overtaken its ta
 func (n *Node) keepUp(ctx context.Context) {
 	s := service{Node: n}
 	var chores sync.WaitGroup
-	chores.Go(func() { s.repeat(ctx, "tally new records, so reports are slower", s.tallyNew) })
+	for _, g := range []grain{hourly, fine} {
+		chores.Go(func() {
+			s.repeat(ctx, "tally new records, so reports are slower", func(ctx context.Context) (time.Duration, error) { return s.tallyNew(ctx, g) })
+		})
+	}
 	chores.Go(func() { s.repeat(ctx, "merge a day's tallies, so reports are slower", s.dayRound) })
 	chores.Go(func() { s.repeat(ctx, "delete answered notices, so the ledger takes more disk", s.thinRound) })
 	chores.Wait()
@@ -61,12 +74,12 @@ func (s service) repeat(ctx context.Context, what string, chore func(context.Con
 	}
 }
 
-func (s service) tallyNew(ctx context.Context) (rest time.Duration, err error) {
-	began, done := *s.machine.meta.Load(), &s.upkeep.done
+func (s service) tallyNew(ctx context.Context, g grain) (rest time.Duration, err error) {
+	began, done := *s.machine.meta.Load(), &s.upkeep.of(g).done
 	if began.Blocks == done.Blocks && began.PrunedBefore == done.PrunedBefore || !wait.Sleep(ctx, tallyLag) {
 		return usualRest, nil
 	}
-	written, whole, err := s.tallyRound(ctx, began.Blocks)
+	written, whole, err := s.tallyRound(ctx, g, began.Blocks)
 	if !whole {
 		return 0, err
 	}
@@ -75,22 +88,44 @@ func (s service) tallyNew(ctx context.Context) (rest time.Duration, err error) {
 }
 
 // tallyRound takes the stored tallies towards a block, and reports whether they have reached it.
-func (s service) tallyRound(ctx context.Context, to uint64) (written uint64, whole bool, err error) {
-	s.upkeep.mu.Lock()
-	defer s.upkeep.mu.Unlock()
-	if s.upkeep.levels == nil || len(s.upkeep.levels) > maxTallySize {
-		s.upkeep.levels = uplift.Levels{}
+func (s service) tallyRound(ctx context.Context, g grain, to uint64) (written uint64, whole bool, err error) {
+	u := s.upkeep.of(g)
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.levels == nil || len(u.levels) > maxTallySize {
+		u.levels = uplift.Levels{}
 	}
 	written, err = s.proposeFromView(ctx, func(ctx context.Context, db pebble.Reader) ([][]byte, error) {
-		t, err := newTallier(db, s.cfg.layout, s.upkeep.levels)
+		if busy, err := wantsFine(db, s.cfg.layout, s.surelyNow()); err != nil || g == fine && !busy {
+			_, tallied, _ := s.machine.thinnedAndTallied()
+			if whole = tallied >= to; !whole && err == nil { // The rest may show a busy hour.
+				err = errOvertaken
+			}
+			return nil, err
+		}
+		t, err := newTallier(db, s.cfg.layout, u.levels)
+		if err == nil {
+			t, err = t.round(ctx, g, to, s.surelyNow())
+		}
 		if err != nil {
 			return nil, err
 		}
-		err = t.advance(ctx, max(min(to, t.end, t.tallied+roundBlocks), t.tallied), 0, hourOf(endOfTime))
 		whole = t.tallied >= to
-		return t.proposals(), err
+		return t.proposals(), nil
 	})
 	return written, whole && err == nil, err
+}
+
+// round returns a tallier that has taken a grain's tallies towards a block.
+func (t *tallier) round(ctx context.Context, g grain, to uint64, now int64) (*tallier, error) {
+	own, err := t.of(g)
+	if err == nil && g == fine {
+		err = own.giveUpOlder(now)
+	}
+	if err == nil {
+		err = own.advance(ctx, max(min(to, own.end, own.tallied+roundBlocks), own.tallied), g.number(0), g.number(endOfTime))
+	}
+	return own, err
 }
 
 // proposeFromView proposes the steps that are made from one snapshot, and returns their size.
@@ -113,7 +148,8 @@ func (t *tallier) proposals() (all [][]byte) {
 		all = append(all, fresh.proposals()...)
 	}
 	if t.tallied > 0 {
-		all = append(all, tallyStep{Tallied: t.tallied, Digest: t.heads.digest(t.store.doomedBefore)}.proposal(nil))
+		first := tallyHead{Hour: t.grain.number(t.from), From: t.from}
+		all = append(all, tallyStep{Head: first, Tallied: t.tallied, Digest: t.heads.digest(first.Hour)}.proposal(nil))
 	}
 	return all
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -14,6 +15,9 @@ import (
 	"github.com/lanternfeed/ebb/internal/value/uplift"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
+
+// FineTally is how long the tallies of a busy ledger's last day are.
+const FineTally = 5 * time.Minute
 
 // A Report is what the ledger has measured in a period.
 type Report struct {
