@@ -204,7 +204,7 @@ func TestAPilotsFlagsOnAMemberOfItsSuccessorLoseNoRecordAndConfirmNoStop(t *test
 		pilot[0].dir = t.TempDir()
 		pilot.start(cluster.asGroups(id)...)
 		for _, group := range []string{"controller", "ledger"} {
-			cluster.operate("takes the seat", "members", "replace", all[3].addr, pilot[0].addr, "--group", group)
+			cluster.operate("replaces", "members", "replace", all[3].addr, pilot[0].addr, "--group", group)
 		}
 		all[3:].kill()
 		cluster.awaitWhole()
@@ -248,7 +248,7 @@ func TestAnotherClusterAtAStaleAddressGetsNoRecordAndConfirmsNoStop(t *testing.T
 		records := startRecorder(t, front)
 		all[3:4].start(cluster.asGroups(id)...)
 		for _, group := range []string{"controller", "ledger"} {
-			cluster.operate("takes the seat", "members", "replace", stranger[0].addr, all[3].addr, "--group", group)
+			cluster.operate("replaces", "members", "replace", stranger[0].addr, all[3].addr, "--group", group)
 		}
 		cluster.awaitWhole()
 

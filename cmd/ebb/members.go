@@ -17,7 +17,7 @@ import (
 
 type membersCmd struct {
 	List     membersListCmd     `cmd:"" default:"withargs" help:"Show each node's state, and whom it awaits. This is the default."`
-	Replace  membersReplaceCmd  `cmd:"" help:"Give a node's seat to a running node at another address."`
+	Replace  membersReplaceCmd  `cmd:"" help:"Replace a member with a running node at another address."`
 	Resize   membersResizeCmd   `cmd:"" name:"add" aliases:"remove" hidden:"" passthrough:""`
 	Override membersOverrideCmd `cmd:"" help:"Let a starting node stop waiting for nodes that are gone. Can lose data."`
 	Rebuild  membersRebuildCmd  `cmd:"" help:"Make one node the only voter, after most disks are lost. Can lose data."`
@@ -116,7 +116,7 @@ func (f groupFlags) change(ctx context.Context, out *console, done string, do fu
 }
 
 type membersReplaceCmd struct {
-	Old string `arg:"" help:"The address that loses the seat."`
+	Old string `arg:"" help:"The address of the member to replace."`
 	New string `arg:"" help:"The address that gets it."`
 	groupFlags
 }
@@ -125,7 +125,7 @@ func (c *membersReplaceCmd) Run(ctx context.Context, out *console) error {
 	if c.Old == "" || c.New == "" {
 		return badInput(errors.New("both addresses are needed"))
 	}
-	return c.change(ctx, out, c.New+" takes the seat of "+c.Old, func(ctx context.Context, g quorum.Admin) error {
+	return c.change(ctx, out, c.New+" replaces "+c.Old, func(ctx context.Context, g quorum.Admin) error {
 		return g.Replace(ctx, c.Old, c.New)
 	})
 }

@@ -75,7 +75,7 @@ func (c *cluster) replace(oldAddr, newAddr string) {
 	c.Helper()
 	c.eventually("the seat moves", func() bool {
 		err := c.admin().Replace(c.ctx(), oldAddr, newAddr)
-		return err == nil || strings.Contains(err.Error(), "no seat is at")
+		return err == nil || strings.Contains(err.Error(), "no member is at")
 	})
 }
 
@@ -192,7 +192,7 @@ func TestBootstrapRefusesNodesThatWouldNotFormOneGroup(t *testing.T) {
 	}
 	c.leader()
 	_, err = c.admin().Bootstrap(c.ctx())
-	wantError(t, err, "has no seat for")
+	wantError(t, err, "does not include")
 }
 
 func TestAReplacementJustAfterAPromotionIsNotRefused(t *testing.T) {

@@ -56,7 +56,7 @@ func oneGroup(answers []answer) (exists bool, err error) {
 		case identity.Of(s).Differs(identity.Of(newest)):
 			return true, fmt.Errorf("%w: %s and %s belong to different clusters", errRefused, s.Addr, newest.Addr)
 		case seatAt(newest.Roster, s.Addr) == nil && len(named) > 1:
-			return true, fmt.Errorf("%w: %s already belongs to a group of %v, which has no seat for %s", errRefused, newest.Addr, addrsOf(newest.Roster), s.Addr)
+			return true, fmt.Errorf("%w: %s already belongs to a group of %v, which does not include %s", errRefused, newest.Addr, addrsOf(newest.Roster), s.Addr)
 		}
 	}
 	if newest != nil {

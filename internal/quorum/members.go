@@ -63,14 +63,14 @@ func (a Admin) Members(ctx context.Context) ([]Member, error) {
 			m := memberOf(s)
 			m.State, m.Detail = "foreign", "its folder holds another history; stop it, save its records with `ebb import --folder`, and start it with an empty one"
 			if best.Roster != nil && seatAt(best.Roster, s.Addr) == nil && identity.Of(s) != identity.Of(best) {
-				m.Detail = "belongs to another cluster, and has no seat in this one; leave its folder alone, and take its address out of the servers' lists"
+				m.Detail = "belongs to another cluster, and is not a member of this one; leave its folder alone, and take its address out of the servers' lists"
 			} else if best.Leader == "" {
 				m.Detail = "its folder and that of " + best.Addr + " belong to different clusters; make sure which is right before you empty either"
 			}
 			members = append(members, m)
 		case s.GetState() == pb.QuorumState_QUORUM_STATE_FOLLOWER && !seatedForGood(s, answers):
 			m := memberOf(s)
-			m.State, m.Detail = stateName(pb.QuorumState_QUORUM_STATE_LEARNER), "the leader has not confirmed its seat yet"
+			m.State, m.Detail = stateName(pb.QuorumState_QUORUM_STATE_LEARNER), "the leader has not confirmed it as a voter yet"
 			members = append(members, m)
 		case s != nil:
 			members = append(members, memberOf(s))

@@ -155,11 +155,11 @@ func (r *replica) replace(oldAddr, newAddr string, begun bool) (done bool, err e
 	case old == nil && taken && (begun || slices.Contains(r.roster.Former, oldAddr)):
 		return r.spread(), nil
 	case old == nil:
-		return false, fmt.Errorf("%w: no seat is at %s; the seats are %v", errRefused, oldAddr, addrsOf(r.roster))
+		return false, fmt.Errorf("%w: no member is at %s; the members are %v", errRefused, oldAddr, addrsOf(r.roster))
 	case alone(r.roster):
 		return false, fmt.Errorf("%w: to move a single node, stop it and start its folder at the new address", errRefused)
 	case taken:
-		return false, fmt.Errorf("%w: %s already has a seat (a node with an empty disk takes its own back by itself)", errRefused, newAddr)
+		return false, fmt.Errorf("%w: %s is already a member (one with an empty disk rejoins by itself)", errRefused, newAddr)
 	case active+catchingUp < majority(voters):
 		return false, fmt.Errorf("%w: that would leave %d voters with %d answering, which is no majority", errRefused, voters, active+catchingUp)
 	case thins(r.roster, change):

@@ -64,7 +64,7 @@ func (n *Node) rebuild(ctx context.Context) error {
 	}
 	done, err := n.give(ctx, order{kind: orderRebuild})
 	if err == nil && !done {
-		return fmt.Errorf("%w: %s has no seat in the group; create a new cluster, and import this node's folder", errRefused, own.Addr)
+		return fmt.Errorf("%w: %s is not a member of the group; create a new cluster, and import this node's folder", errRefused, own.Addr)
 	}
 	return err
 }

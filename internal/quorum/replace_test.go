@@ -56,7 +56,7 @@ func TestAPromotedNodeIsNoFollowerUntilItsDiskKnows(t *testing.T) {
 func TestReplaceRefusesAnOldNodeThatNeverHadASeat(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
-	wantError(t, c.admin().Replace(c.ctx(), "127.0.0.1:1", c.hosts[0].addr), "no seat is at 127.0.0.1:1")
+	wantError(t, c.admin().Replace(c.ctx(), "127.0.0.1:1", c.hosts[0].addr), "no member is at 127.0.0.1:1")
 }
 
 func TestMembersDoesNotAdviseEmptyingAnotherClustersNode(t *testing.T) {

@@ -137,7 +137,7 @@ func (n *Node) assess(f *folder, heard statuses) (status *pb.QuorumStatus, ready
 		status.Id = n.joinAs
 		status.State, status.Detail = pb.QuorumState_QUORUM_STATE_JOINING, "waiting for a leader to admit it as a learner"
 		if seatAt(roster, n.cfg.Addr) == nil {
-			status.State, status.Detail = pb.QuorumState_QUORUM_STATE_REMOVED, "the group has no seat at this address"
+			status.State, status.Detail = pb.QuorumState_QUORUM_STATE_REMOVED, "the group has no member at this address"
 		}
 		return status, false
 	}
