@@ -30,6 +30,7 @@ type options struct {
 	Rate      float64       `default:"1500" help:"Requests a second."`
 	Busy      float64       `default:"0.5" help:"Baseline's use of each shard."`
 	Warmup    time.Duration `default:"20s" help:"How long every run goes before it is measured. Ebb phases a new plan in."`
+	Logs      string        `type:"existingdir" help:"Write each run's replies to a CSV file in this directory."`
 	Run       string        `hidden:"" help:"Make one run, described in JSON."`
 
 	Cases []string `arg:"" optional:"" sep:"none" help:"EVENT/SHARE/DESIGN,... as in neighbor/5/ebb,10,20. An event is steady, neighbor, hot or cost. The share is the store's percentage of baseline's mean time. A design is ebb, a fixed number of plans for 100 requests, or null, which is Ebb with no plan offered."`
@@ -95,7 +96,7 @@ func (o *options) calibrate() (keys float64, read time.Duration, err error) {
 func (o *options) compare() error {
 	var runs []run
 	for _, text := range o.Cases {
-		r, designs := run{Rate: o.Rate, Seed: o.Seed, Warmup: o.Warmup, Measured: 20 * time.Second}, ""
+		r, designs := run{Logs: o.Logs, Rate: o.Rate, Seed: o.Seed, Warmup: o.Warmup, Measured: 20 * time.Second}, ""
 		if _, err := fmt.Sscan(strings.ReplaceAll(text, "/", " "), &r.Event, &r.Share, &designs); err != nil || !slices.Contains(events, r.Event) {
 			return fmt.Errorf("%q is not EVENT/SHARE/DESIGN", text)
 		}

@@ -40,7 +40,7 @@ type run struct {
 	Keys                    float64
 	Other, Warmup, Measured time.Duration
 	Core, Port              int
-	Relay                   string
+	Relay, Logs             string
 }
 
 func (r *run) usesEbb() bool { return r.Design == "ebb" || r.Design == "null" }
@@ -135,6 +135,7 @@ type service struct {
 	mu      sync.Mutex
 	seconds [][]time.Duration
 	reading time.Duration
+	replies []reply
 	result
 }
 
@@ -165,6 +166,7 @@ func (r *run) play() (result, error) {
 // play sends the trace. Beside it, a share of requests start plans that nothing limits, evenly paced.
 func (s *service) play(ctx context.Context, r *run, share float64) (result, error) {
 	warmup, measured := r.trace(0, -r.Warmup, 0), r.trace(1, 0, r.Measured)
+	s.replies = make([]reply, 0, len(measured))
 	var all errgroup.Group
 	var tokens float64
 	last := -r.Warmup
@@ -188,7 +190,7 @@ func (s *service) play(ctx context.Context, r *run, share float64) (result, erro
 		times := slices.Sorted(slices.Values(slices.Concat(s.seconds[i : i+windowSeconds]...)))
 		s.P99 = append(s.P99, times[len(times)*99/100])
 	}
-	return s.result, err
+	return s.result, errors.Join(err, r.log(s.replies))
 }
 
 // watch fills in Busy and Stolen.
@@ -229,7 +231,7 @@ func (q request) readDeep(ctx context.Context, from store) (reads int, err error
 
 func (s *service) serve(ctx context.Context, q request) error {
 	due, began := s.zero.Add(q.at), time.Now()
-	var read time.Duration
+	var read, baseline time.Duration
 	var plans ebb.Plans[int]
 	if s.offers {
 		plans = ebb.Plans[int]{"deep": func(ctx context.Context) (int, error) { return q.readDeep(ctx, s.store) }}
@@ -238,6 +240,7 @@ func (s *service) serve(ctx context.Context, q request) error {
 		err := s.store.read(ctx, q.first, q.keys)
 		read = time.Since(began)
 		time.Sleep(q.other)
+		baseline = time.Since(began)
 		return 0, err
 	}, plans)
 	took := time.Since(due)
@@ -250,6 +253,7 @@ func (s *service) serve(ctx context.Context, q request) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.seconds[q.at/time.Second] = append(s.seconds[q.at/time.Second], took)
+	s.replies = append(s.replies, reply{q.at, took, began.Sub(due), read, baseline - read - q.other, res.Explanation.Held, res.Explanation.Cutoff, res.Reason})
 	s.reading, s.Stall = s.reading+read, max(s.Stall, began.Sub(due))
 	if q.at >= eventAt {
 		s.Requests, s.Enhanced = s.Requests+1, s.Enhanced+res.Value/deepReads
