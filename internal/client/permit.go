@@ -9,13 +9,10 @@ import (
 )
 
 // whenAdmitted runs a plan's code. If that needs the dispatcher's leave and does not get it, none of the code runs.
-func (a *attempt) whenAdmitted(whole *scope, remote bool, plan func(context.Context) error) {
+func (a *attempt) whenAdmitted(whole *scope, plan func(context.Context) error) {
 	if a.admitted != nil {
 		defer a.step(a.returnLocked)
-		if a.awaitLeave(a.admitted); remote {
-			a.awaitTurns()
-		}
-		if a.ctx.Err() != nil {
+		if a.awaitLeave(a.admitted); a.ctx.Err() != nil {
 			return
 		}
 	}
@@ -27,18 +24,6 @@ func (a *attempt) awaitLeave(given <-chan struct{}) {
 	select {
 	case <-given:
 	case <-a.ctx.Done():
-	}
-}
-
-// awaitTurns gets a turn at each of the plan's stores. A plan in another process needs them
-// before it starts, since it only tells of its reads and does not ask.
-func (a *attempt) awaitTurns() {
-	for i, st := range a.place.Plan.Stages {
-		if st.Kind == choose.Store && a.ctx.Err() == nil {
-			turn := make(chan struct{})
-			a.step(func(mono.Time) { a.sendLocked(a.place.AwaitTurn(i, func() { close(turn) })) })
-			a.awaitLeave(turn)
-		}
 	}
 }
 

@@ -71,8 +71,7 @@ func (r *race[T]) pursueLocked() {
 		}
 		return err
 	}
-	_, remote := r.ctx.(*Remote)
-	go a.whenAdmitted(whole, remote, run)
+	go a.whenAdmitted(whole, run)
 }
 
 // follow acts on the end of an attempt, unless that has been done, and returns the attempt that stands.

@@ -15,15 +15,15 @@ import (
 
 // Read makes one read of a store. ebb.Read documents it.
 func Read(ctx context.Context, store string, read func() error) error {
-	return timedRead(ctx, store, true, func() (time.Duration, error) {
+	return TimedRead(ctx, store, func() (time.Duration, error) {
 		began := mono.Now()
 		err := read()
 		return mono.Now().Sub(began), err
 	})
 }
 
-// timedRead waits for the plan's turn at the store, if the read canWait.
-func timedRead(ctx context.Context, store string, canWait bool, read func() (time.Duration, error)) error {
+// TimedRead is Read for a read that says how long it took, as one in another process does.
+func TimedRead(ctx context.Context, store string, read func() (time.Duration, error)) error {
 	untimed := func() error {
 		_, err := read()
 		return err
@@ -57,9 +57,7 @@ func timedRead(ctx context.Context, store string, canWait bool, read func() (tim
 			a.endLocked(now, choose.StoreBusy)
 		}
 	})
-	if canWait {
-		a.awaitLeave(turn)
-	}
+	a.awaitLeave(turn)
 	if err := a.over(); err != nil {
 		return extra.Trespass(ctx, err, untimed)
 	}

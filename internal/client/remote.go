@@ -101,11 +101,6 @@ func (c *Client) signAhead(d *choose.Decision, user string, ending choose.Reason
 	return c.sign(d, user, ending)
 }
 
-// RemoteRead is Read for a read that another process makes and times.
-func RemoteRead(ctx context.Context, store string, read func() (time.Duration, error)) error {
-	return timedRead(ctx, store, false, read)
-}
-
 // ShardOf returns which of a FanOut's parts the context is for, and how many there are.
 func ShardOf(ctx context.Context) (part, parts int) {
 	s := scopeOf(ctx)

@@ -110,7 +110,7 @@ async def with_asyncio(client, script, user):
         return "+".join(await parts)
 
     async def deep():
-        with ebb.read("features"):
+        async with ebb.aio.read("features"):
             await asyncio.sleep(0.001)
         with ebb.local("here"):
             await ebb.aio.pause()

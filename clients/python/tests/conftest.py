@@ -20,6 +20,7 @@ class Agent:
         self.address = f"127.0.0.1:{self.listener.getsockname()[1]}"
         self.sockets = [self.listener]
         self.spent = 0
+        self.gives_turns = True
 
     def accept(self):
         self.conn, _ = self.listener.accept()
@@ -36,6 +37,8 @@ class Agent:
             body = bytearray(self.frames.read(length - 8))
             if (kind, ident) == (_wire.SPENT, SCOPE):
                 self.spent += _wire.Fields(body, 0).integer()
+            if kind == _wire.WORK and body[8] == _wire.STORE_READ and self.gives_turns:
+                self.send(_wire.REPLY, ident, 0, "", b"")
             if kind == wanted:
                 return ident, _wire.Fields(body, 0)
 

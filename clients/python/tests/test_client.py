@@ -145,7 +145,7 @@ def test_a_plan_that_stops_waiting_for_a_part_is_unfinished(agent, meanwhile):
         may_end, ended = asyncio.Event(), asyncio.Event()
 
         async def part():
-            with ebb.read("features"):
+            async with ebb.aio.read("features"):
                 await may_end.wait()
             ended.set()
 
@@ -156,6 +156,43 @@ def test_a_plan_that_stops_waiting_for_a_part_is_unfinished(agent, meanwhile):
         return result
 
     assert run_under_asyncio(agent, meanwhile, plan).integer() == 1
+
+
+@pytest.mark.parametrize("under_asyncio", [False, True])
+def test_each_read_waits_for_its_turn(agent, client, meanwhile, under_asyncio):
+    made = []
+
+    async def read_in_a_loop(key):
+        async with ebb.aio.read("features"):
+            made.append(key)
+
+    def plan():
+        for key in "ab":
+            if under_asyncio:
+                asyncio.run(read_in_a_loop(key))
+            else:
+                with ebb.read("features"):
+                    made.append(key)
+
+    agent.gives_turns = False
+    meanwhile(do, client, plan)
+    request = agent.start_plan()
+    for code, so_far in (0, []), (1, ["a"]):
+        work, _ = agent.expect(_wire.WORK)
+        assert made == so_far
+        agent.send(_wire.REPLY, work, code, "", b"")
+        assert agent.expect(_wire.WORKED)[0] == work
+    assert agent.expect(_wire.RETURN)[1].integer() == 1 and made == ["a"]
+    agent.result(request, "store_busy")
+
+
+def test_a_read_that_would_block_the_loop_fails_its_plan(agent, meanwhile):
+    async def plan():
+        with ebb.read("features"):
+            pass
+
+    returned = run_under_asyncio(agent, meanwhile, plan)
+    assert returned.integer() == 1 and "ebb.aio.read" in returned.text()
 
 
 def compute(milliseconds):
@@ -252,7 +289,7 @@ def test_cancelling_a_held_request_cancels_its_plan_once_its_read_has_ended(agen
 
         async def plan():
             try:
-                with ebb.read("features"):
+                async with ebb.aio.read("features"):
                     reading.set()
                     await may_end.wait()
                     steps.append("read")

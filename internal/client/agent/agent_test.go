@@ -167,21 +167,40 @@ func TestAVerdictWaitsForNoBaselineAndWhatWasServedIsWhatCounts(t *testing.T) {
 	}
 }
 
+// askToRead reports whether the read may begin.
+func (a app) askToRead(id, scope int64) bool {
+	a.send(newFrame(workFrame, id).int(scope).int(storeRead).text("features"))
+	return a.expect(replyFrame).int() == 0
+}
+
 func TestOnlyAWholePlanIsServed(t *testing.T) {
 	a := connect(t, start(t, ebbtest.Enhanced(t, "heavy", echo{})))
-	read := func(id, scope int64) frame { return newFrame(workFrame, id).int(scope).int(storeRead).text("features") }
 	for i, plan := range []func(scope int64){
 		func(scope int64) { a.send(returned(scope, 0, io.EOF)) },
 		func(scope int64) { a.send(returned(scope, 1, nil)) },
 		func(scope int64) { a.send(newFrame(returnFrame, scope).int(0).error(nil).int(0).int(1)) }, // An HTTP call never arrived.
-		func(scope int64) { a.send(read(100, scope), returned(scope, 0, nil)) },
 		func(scope int64) {
-			a.send(read(101, scope), newFrame(workedFrame, 101).int(1).error(io.EOF), returned(scope, 0, nil))
+			a.askToRead(100, scope)
+			a.send(returned(scope, 0, nil))
+		},
+		func(scope int64) {
+			a.askToRead(101, scope)
+			a.send(newFrame(workedFrame, 101).int(1).error(io.EOF), returned(scope, 0, nil))
 		},
 	} {
 		plan(a.plan(int64(i)))
 		a.wantResult("failed")
 	}
+}
+
+func TestAReadIsAnsweredBeforeItIsMade(t *testing.T) {
+	a := connect(t, start(t, ebbtest.Enhanced(t, "heavy", echo{})))
+	scope := a.plan(1)
+	if a.askToRead(100, scope+1) || !a.askToRead(101, scope) {
+		t.Error("only a running plan's read should have leave")
+	}
+	a.send(newFrame(workedFrame, 101).int(1).error(nil), returned(scope, 0, nil))
+	a.wantResult("enhanced")
 }
 
 func TestAnHTTPCallCountsOnlyIfItsAnswerWasRead(t *testing.T) {

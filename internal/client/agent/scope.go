@@ -39,8 +39,9 @@ type scope struct {
 	owner    *session
 	run      *planRun // nil for a part
 	returned chan ending
-	// splits are closed as those end. They belong to the goroutine that reads the owner's frames.
+	// splits are closed as those end, and works counts the unfinished ones. Both belong to the goroutine that reads the owner's frames.
 	splits []chan struct{}
+	works  int
 
 	mu         sync.Mutex
 	deliveries []*delivery
@@ -119,7 +120,7 @@ func (s *session) returned(id int64, in *reader) {
 	deliveries := sc.deliveries
 	sc.mu.Unlock()
 	unanswered := int64(len(deliveries)) < httpCalls || slices.ContainsFunc(deliveries, func(d *delivery) bool { return !d.answered.Load() })
-	if err == nil && (unfinished != 0 || unanswered) {
+	if err == nil && (unfinished != 0 || sc.works > 0 || unanswered) {
 		err = failure.ErrUnfinished
 	} else if err == nil && int64(len(deliveries)) > httpCalls {
 		err = errUncounted

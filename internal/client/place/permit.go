@@ -48,7 +48,7 @@ func (a *Attempt) Ask(now mono.Time) *pb.FromClient {
 	m := a.Open(now)
 	m.Order.Awaits, a.permit = true, permit{asked: true, reads: make([]reads, len(a.Plan.Stages))}
 	if a.Plan.Stages[0].Kind == choose.Store { // That saves it a round trip.
-		m.Reads = a.AwaitTurn(0, func() {}).Reads
+		m.Reads = a.awaitTurn(0, func() {}).Reads
 	}
 	return m
 }

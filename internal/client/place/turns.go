@@ -44,8 +44,8 @@ func (a *Attempt) tell(news ...*pb.StoreReads) *pb.FromClient {
 // MayRead reports whether the plan may read a stage's store again. If not, it ends as StoreBusy.
 func (a *Attempt) MayRead(stage int) bool { return !a.permit.reads[stage].tooSlow }
 
-// AwaitTurn calls given once the plan has a turn at a stage's store: at once, or from within Hear, or never.
-func (a *Attempt) AwaitTurn(stage int, given func()) *pb.FromClient {
+// awaitTurn calls given once the plan has a turn at a stage's store: at once, or from within Hear, or never.
+func (a *Attempt) awaitTurn(stage int, given func()) *pb.FromClient {
 	r := &a.permit.reads[stage]
 	if r.given != 0 {
 		given()
@@ -75,10 +75,10 @@ func (a *Attempt) hearTurn(now mono.Time, stage int) {
 	}
 }
 
-// BeginRead is AwaitTurn for one read, which keeps the turn until EndRead.
+// BeginRead is awaitTurn for one read, which keeps the turn until EndRead.
 func (a *Attempt) BeginRead(stage int, given func()) *pb.FromClient {
 	a.permit.reads[stage].open++
-	return a.AwaitTurn(stage, given)
+	return a.awaitTurn(stage, given)
 }
 
 // EndRead notes how a read went. The dispatcher hears at once of a turn's first slow read, and of the rest at its end.

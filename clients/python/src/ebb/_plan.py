@@ -113,21 +113,38 @@ class Scope:
         run.session.returned(self.id, len(self._unfinished), run.error, late=not run.time_left(), http=len(self.http))
 
     @contextmanager
-    def work(self, kind: int, name: str, clock: Callable[[], int]) -> Iterator[int]:
-        session = self.run.session
+    def local(self, stage: str) -> Iterator[None]:
         with self.step() as ident:
-            session.send(
-                _wire.frame(_wire.WORK, ident, _wire.integer(self.id) + _wire.integer(kind) + _wire.text(name))
-            )
-            began, failure = clock(), None
-            try:
-                yield ident
-            except BaseException as error:
-                failure = error
-                self._blame(error)
-                raise
-            finally:
-                session.send(_wire.frame(_wire.WORKED, ident, _wire.integer(clock() - began) + _wire.failure(failure)))
+            fields = _wire.integer(self.id) + _wire.integer(_wire.LOCAL_STAGE) + _wire.text(stage)
+            self.run.session.send(_wire.frame(_wire.WORK, ident, fields))
+            with self._reported(ident, lambda: time.thread_time_ns() - self.paused_cpu):
+                yield
+
+    @contextmanager
+    def turn(self, store: str, wake: Callable[[], object]) -> Iterator["Turn"]:
+        """Asks leave for one read. The caller must flush, wait for the exchange, and take the turn."""
+        run, ident = self.run, self.begin()
+        try:
+            with self.exchange(_wire.WORK, [_wire.integer(_wire.STORE_READ), _wire.text(store)], wake, ident) as asked:
+                turn = Turn(run, ident, asked)
+                with self._reported(ident, turn.elapsed):
+                    yield turn
+        finally:
+            run.reads.discard(ident)
+            run.interrupt_if_due()
+
+    @contextmanager
+    def _reported(self, work: int, clock: Callable[[], int]) -> Iterator[None]:
+        began, failure = clock(), None
+        try:
+            yield
+        except BaseException as error:
+            failure = error
+            self._blame(error)
+            raise
+        finally:
+            fields = _wire.integer(clock() - began) + _wire.failure(failure)
+            self.run.session.send(_wire.frame(_wire.WORKED, work, fields))
 
     @contextmanager
     def exchange(
@@ -212,6 +229,24 @@ class Exchange:
         return sorted(self._parts, key=lambda part: part.number)
 
 
+class Turn:
+    """A read that awaits the agent's leave. It is timed from when it has that."""
+
+    def __init__(self, run: Run, ident: int, exchange: Exchange) -> None:
+        self._run, self._id, self.exchange = run, ident, exchange
+        self._began: int | None = None
+
+    def take(self) -> None:
+        """Raises unless the read may begin."""
+        self.exchange.message()
+        self._run.reads.add(self._id)
+        self._run.check()
+        self._began = time.monotonic_ns()
+
+    def elapsed(self) -> int:
+        return 0 if self._began is None else time.monotonic_ns() - self._began
+
+
 def call_body(stage: str, method: str, metadata: Metadata | None, message: bytes) -> list[bytes]:
     pairs = [
         _wire.blob(x) if isinstance(x, bytes) else _wire.text(x) for key, value in metadata or () for x in (key, value)
@@ -236,28 +271,16 @@ def time_left() -> float | None:
     return None if scope is None else scope.run.time_left()
 
 
-@contextmanager
-def read(store: str) -> Iterator[None]:
-    """Wraps one round trip to a store. Wrap baseline's reads too."""
+def reader(store: str) -> Scope | None:
+    """Returns the scope that is about to read a store. Outside a plan, it notes that baseline reads it."""
     scope = current.get()
-    if scope is None:
-        if (stores := baseline_stores.get()) is not None:
-            stores.add(store)
-        yield
-        return
-    run, ident = scope.run, 0
-    try:
-        with scope.work(_wire.STORE_READ, store, time.monotonic_ns) as ident:
-            run.reads.add(ident)
-            yield
-    finally:
-        run.reads.discard(ident)
-        run.interrupt_if_due()
+    if scope is None and (stores := baseline_stores.get()) is not None:
+        stores.add(store)
+    return scope
 
 
 @contextmanager
 def local(stage: str) -> Iterator[None]:
     """Wraps a stage that a plan computes in this process. Call `pause` in its loops, and wait for nothing else."""
-    scope = scope_for("local")
-    with scope.work(_wire.LOCAL_STAGE, stage, lambda: time.thread_time_ns() - scope.paused_cpu):
+    with scope_for("local").local(stage):
         yield

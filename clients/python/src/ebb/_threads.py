@@ -1,5 +1,6 @@
 """The client for threads."""
 
+import asyncio
 import atexit
 import contextlib
 import contextvars
@@ -11,16 +12,16 @@ import socket
 import threading
 import time
 import weakref
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from typing import Any, Concatenate, ParamSpec, TypeVar
 
 from . import _cpu, _wire, _workers
 from ._channel import Channel, Method
 from ._handover import AgentOutcomes
-from ._plan import Exchange, Metadata, Part, Scope, current, scope_for
+from ._plan import Exchange, Metadata, Part, Scope, current, reader, scope_for
 from ._race import Race
 from ._session import LINGER, REDIAL, SILENCE, Outage, Session
-from ._types import Request, Result
+from ._types import PlanError, Request, Result
 from ._workers import Signal
 
 T = TypeVar("T")
@@ -254,6 +255,22 @@ def _in_parts(most: int, code: Callable[[Part], T]) -> list[T]:
             if error is not None:
                 raise error
         return [results[part.number] for part in parts]
+
+
+@contextlib.contextmanager
+def read(store: str) -> Iterator[None]:
+    """Wraps one round trip to a store. A plan first waits for its turn. Wrap baseline's reads too."""
+    if (scope := reader(store)) is None:
+        yield
+        return
+    signal = Signal()
+    if asyncio._get_running_loop():
+        with scope.step():
+            raise PlanError("ebb: waiting for a turn would block the event loop, so use `async with ebb.aio.read`")
+    with scope.turn(store, signal.set) as turn:
+        _await(scope, turn.exchange, signal)
+        turn.take()
+        yield
 
 
 def pause() -> None:

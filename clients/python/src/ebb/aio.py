@@ -1,4 +1,4 @@
-"""The client for asyncio. `ebb.read` and `ebb.local` serve it too, with a plain `with`."""
+"""The client for asyncio. `ebb.local` serves it too, with a plain `with`."""
 
 import asyncio
 import atexit
@@ -6,18 +6,18 @@ import contextlib
 import functools
 import socket
 import weakref
-from collections.abc import Awaitable, Callable, Coroutine, Mapping
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Mapping
 from typing import Any, Concatenate, ParamSpec, TypeVar
 
 from . import _cpu, _wire
 from ._channel import Channel, Method
 from ._handover import AgentOutcomes
-from ._plan import Metadata, Part, Run, Scope, current, scope_for
+from ._plan import Metadata, Part, Run, Scope, current, reader, scope_for
 from ._race import Race
 from ._session import LINGER, REDIAL, SILENCE, Outage, Session
 from ._types import PlanEnded, Request, Result
 
-__all__ = ["Client", "fan_out", "http", "pause", "split", "stage"]
+__all__ = ["Client", "fan_out", "http", "pause", "read", "split", "stage"]
 
 T = TypeVar("T")
 P = ParamSpec("P")
@@ -350,6 +350,25 @@ async def _in_parts(most: int, code: Callable[[Part], Awaitable[T]]) -> list[T]:
             for task in tasks:
                 task.cancel()
         return [task.result() for task in tasks]
+
+
+@contextlib.asynccontextmanager
+async def read(store: str) -> AsyncIterator[None]:
+    """Wraps one round trip to a store. A plan first waits for its turn. Wrap baseline's reads too."""
+    if (scope := reader(store)) is None:
+        yield
+        return
+    signal, loop = _Signal(), asyncio.get_running_loop()
+
+    def wake() -> None:  # A plan of the client for threads may run a loop of its own.
+        with contextlib.suppress(RuntimeError):  # The loop has closed.
+            loop.call_soon_threadsafe(signal.set)
+
+    with scope.turn(store, wake) as turn:
+        scope.run.session.flush()
+        await signal.wait(None)
+        turn.take()
+        yield
 
 
 async def pause() -> None:

@@ -4,7 +4,9 @@ import inspect
 from collections.abc import Callable
 from typing import Any, Protocol, TypeVar
 
-from ._plan import current, read
+from . import aio
+from ._plan import current
+from ._threads import read
 from ._types import PlanEnded, PlanError
 
 __all__ = ["store"]
@@ -70,7 +72,7 @@ def _as_read(name: str, round_trip: _Method) -> _Method:
 def _as_async_read(name: str, round_trip: _Method) -> _Method:
     def begin(*args: object, **options: object) -> object:
         async def timed() -> object:
-            with read(name):
+            async with aio.read(name):
                 return await round_trip(*args, **options)
 
         return scope.async_step(timed) if (scope := current.get()) else timed()

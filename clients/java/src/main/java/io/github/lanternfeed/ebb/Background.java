@@ -16,8 +16,8 @@ import java.util.function.Consumer;
 /** The threads that all clients share. None keeps the JVM from ending. */
 final class Background {
   static final System.Logger LOG = System.getLogger("ebb");
+  static final ExecutorService WORKERS = Executors.newCachedThreadPool(code -> thread("ebb-worker", code));
 
-  private static final ExecutorService WORKERS = Executors.newCachedThreadPool(code -> thread("ebb-worker", code));
   private static final ScheduledThreadPoolExecutor TIMER =
       new ScheduledThreadPoolExecutor(1, code -> thread("ebb-timer", code));
 

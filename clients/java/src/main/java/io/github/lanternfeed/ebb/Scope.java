@@ -16,6 +16,7 @@ import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -136,12 +137,21 @@ public final class Scope {
         .thenCompose(all -> all.thenApply(none -> begun.values().stream().map(CompletableFuture::join).toList())));
   }
 
-  /** Wraps one round trip to a store. With a client that blocks, return a completed future. */
+  /**
+   * Wraps one round trip to a store. It begins on a thread of the client's, once the plan has its turn there. With a
+   * store client that blocks, return a completed future.
+   */
   public <T> CompletableFuture<T> read(String store, Callable<? extends CompletionStage<T>> roundTrip) {
     return step(() -> {
-      long work = beginWork(STORE_READ, store);
-      long began = System.nanoTime();
-      return Background.attempt(roundTrip).whenComplete((v, error) -> endWork(work, System.nanoTime() - began, error));
+      long work = run.session().nextId();
+      AtomicLong began = new AtomicLong();
+      return run.exchange(work, workFrame(work, STORE_READ, store), Scope::readReply)
+          .thenComposeAsync(leave -> {
+            run.check();
+            began.set(System.nanoTime());
+            return Background.<T>attempt(roundTrip);
+          }, Background.WORKERS)
+          .whenComplete((v, error) -> endWork(work, began.get() == 0 ? 0 : System.nanoTime() - began.get(), error));
     });
   }
 
@@ -151,7 +161,8 @@ public final class Scope {
       if (!LOCAL_CORES.tryAcquire(run.nanosLeft(), TimeUnit.NANOSECONDS)) {
         throw PlanException.ended();
       }
-      long work = beginWork(LOCAL_STAGE, stage);
+      long work = run.session().nextId();
+      run.session().send(workFrame(work, LOCAL_STAGE, stage));
       ThreadMXBean threads = ManagementFactory.getThreadMXBean();
       long began = threads.getCurrentThreadCpuTime();
       return Background.attempt(() -> CompletableFuture.completedFuture(compute.call())).whenComplete((v, error) -> {
@@ -171,10 +182,8 @@ public final class Scope {
     Thread.yield();
   }
 
-  private long beginWork(int kind, String name) {
-    long work = run.session().nextId();
-    run.session().send(new Frame(Frame.WORK, work).integer(id).integer(kind).text(name));
-    return work;
+  private Frame workFrame(long work, int kind, String name) {
+    return new Frame(Frame.WORK, work).integer(id).integer(kind).text(name);
   }
 
   private void endWork(long work, long nanos, Throwable error) {

@@ -124,6 +124,22 @@ final class ClientTest {
     return reply;
   }
 
+  void testEachReadWaitsForItsTurn() throws Exception {
+    BlockingQueue<String> made = new LinkedBlockingQueue<>();
+    begin(scope -> scope.read("features", () -> CompletableFuture.completedFuture(made.add("a")))
+        .thenCompose(first -> scope.read("features", () -> CompletableFuture.completedFuture(made.add("b"))))
+        .thenApply(second -> "rows"));
+    startPlan(PATIENCE, Duration.ZERO);
+    for (int code = 0; code < 2; code++) {
+      long work = expect(Frame.WORK).integer();
+      check(made.size(), code);
+      send(new Frame(Frame.REPLY, work).integer(code).text("").bytes(EMPTY));
+      check(expect(Frame.WORKED).integer(), work);
+    }
+    Fields returned = expect(Frame.RETURN);
+    check(List.of(returned.integer(), returned.integer(), List.copyOf(made)), List.of(7L, 1L, List.of("a")));
+  }
+
   void testAFrozenAgentHoldsNoReplyPastItsCutoff() throws Exception {
     checkReply(held(Duration.ofSeconds(1), Duration.ZERO), "base", "late", "held");
     expect(Frame.RETURN);
