@@ -1,21 +1,24 @@
 // Command stores measures Ebb's window on real redis-server shards, against no extra work and against fixed rates.
 //
-// Each run has four cores: one for each of two shards, and two for a front end. Ebb's servers run in the first process. Every request reads
+// Each run has four cores: one for each of two shards, and two for a front end. Ebb's servers run in the first process, on the other cores. Every request reads
 // both shards and then waits, as if for other services. Its plan reads three times as much. Runs with one seed have the same requests.
 package main
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
 	"os/exec"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
 	"github.com/alecthomas/kong"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"github.com/lanternfeed/ebb/internal/ops/server"
 )
@@ -23,15 +26,16 @@ import (
 const coresPerRun = shards + 2
 
 type options struct {
-	FirstCore int           `help:"The first core to use."`
-	Cores     int           `default:"4" help:"How many cores to use. Each four make one run at a time."`
-	Port      int           `default:"26100" help:"The first of the shards' ports on loopback."`
-	Seed      uint64        `default:"1"`
-	Rate      float64       `default:"1500" help:"Requests a second."`
-	Busy      float64       `default:"0.5" help:"Baseline's use of each shard."`
-	Warmup    time.Duration `default:"20s" help:"How long every run goes before it is measured. Ebb phases a new plan in."`
-	Logs      string        `type:"existingdir" help:"Write each run's replies to a CSV file in this directory."`
-	Run       string        `hidden:"" help:"Make one run, described in JSON."`
+	FirstCore  int           `help:"The first core to use."`
+	Cores      int           `default:"4" help:"How many cores to use. Each four make one run at a time."`
+	Port       int           `default:"26100" help:"The first of the shards' ports on loopback."`
+	Seed       uint64        `default:"1"`
+	Rate       float64       `default:"1500" help:"Requests a second."`
+	Busy       float64       `default:"0.5" help:"Baseline's use of each shard."`
+	Warmup     time.Duration `default:"20s" help:"How long every run goes before it is measured. Ebb phases a new plan in."`
+	Logs       string        `type:"existingdir" help:"Write each run's replies, and the store's status by the second, to this directory."`
+	ShareCores bool          `help:"Let Ebb's servers use the runs' cores too."`
+	Run        string        `hidden:"" help:"Make one run, described in JSON."`
 
 	Cases []string `arg:"" optional:"" sep:"none" help:"EVENT/SHARE/DESIGN,... as in neighbor/5/ebb,10,20. An event is steady, neighbor, hot or cost. The share is the store's percentage of baseline's mean time. A design is ebb, a fixed number of plans for 100 requests, or null, which is Ebb with no plan offered."`
 }
@@ -67,6 +71,7 @@ func (o *options) start(r run, lane int) (res result, err error) {
 		}
 		defer node.Close()
 		r.Relay = node.RelayAddr()
+		defer r.logStatus(node.Controllers())()
 	}
 	described, _ := json.Marshal(r)
 	cmd := exec.Command("taskset", "-c", fmt.Sprintf("%d-%d", r.Core+shards, r.Core+coresPerRun-1), os.Args[0], "--run", string(described))
@@ -76,6 +81,25 @@ func (o *options) start(r run, lane int) (res result, err error) {
 		return res, err
 	}
 	return res, json.Unmarshal(out, &res)
+}
+
+// leaveCores moves this process off the runs' cores. A server that takes a shard's core for a few milliseconds shows in a p99 of 5 ms.
+func (o *options) leaveCores() error {
+	var allowed unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &allowed); err != nil || o.ShareCores {
+		return err
+	}
+	var others []string
+	for core := 0; allowed.Count() > 0; core++ {
+		if allowed.IsSet(core) && (core < o.FirstCore || core >= o.FirstCore+o.Cores) {
+			others = append(others, strconv.Itoa(core))
+		}
+		allowed.Clear(core)
+	}
+	if len(others) == 0 {
+		return errors.New("the runs leave no core for Ebb's servers: lower --cores, or pass --share-cores")
+	}
+	return exec.Command("taskset", "--all-tasks", "--pid", "--cpu-list", strings.Join(others, ","), strconv.Itoa(os.Getpid())).Run()
 }
 
 // calibrate finds how many keys a read needs to make the shards as busy as asked, and how long a read then takes.
@@ -104,6 +128,9 @@ func (o *options) compare() error {
 			runs = append(runs, r)
 		}
 	}
+	if err := o.leaveCores(); err != nil {
+		return err
+	}
 	keys, read, err := o.calibrate()
 	if err != nil {
 		return err
@@ -131,7 +158,7 @@ func (o *options) compare() error {
 	if err := all.Wait(); err != nil {
 		return err
 	}
-	fmt.Printf("seed %d, %.0f keys a read, %v. Case, design, plans/100, worst rise in p99 %% @ second, shard busy %% before and after the event, mean read ms, longest stall ms, most stolen %%\n", o.Seed, keys, read.Round(time.Microsecond))
+	fmt.Printf("seed %d, %.0f keys a read, %v. Case, design, plans/100, worst rise in p99 %% @ second, rise in baseline's median %%, shard busy %% before and after the event, mean read ms, longest stall ms, most stolen %%, shards' wait for their cores ms\n", o.Seed, keys, read.Round(time.Microsecond))
 	var none result
 	for i, r := range runs {
 		res := results[i]
@@ -141,7 +168,7 @@ func (o *options) compare() error {
 			continue
 		}
 		rise, second := res.worstRise(none)
-		fmt.Printf("  %s %.1f %+.1f@%d %s\n", r.Design, res.plansPer100(none), 100*rise, second, res.conditions())
+		fmt.Printf("  %s %.1f %+.1f@%d %+.1f %s\n", r.Design, res.plansPer100(none), 100*rise, second, 100*(float64(res.Median)/float64(none.Median)-1), res.conditions())
 	}
 	return nil
 }

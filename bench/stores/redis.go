@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"github.com/redis/go-redis/v9"
 	"golang.org/x/sync/errgroup"
 
@@ -86,6 +87,18 @@ func (s store) read(ctx context.Context, first int, keys [shards]int) error {
 		})
 	}
 	return all.Wait()
+}
+
+// preempted is how long the shards have waited for their cores, or zero if the kernel does not say.
+func (s store) preempted(ctx context.Context, proc procfs.FS) (sum time.Duration) {
+	for _, shard := range s {
+		pid, _ := strconv.Atoi(shard.InfoMap(ctx, "server").Item("Server", "process_id"))
+		if p, err := proc.Proc(pid); err == nil {
+			stat, _ := p.Schedstat()
+			sum += time.Duration(stat.WaitingNanoseconds)
+		}
+	}
+	return sum
 }
 
 // cpu is the first shard's, in seconds.

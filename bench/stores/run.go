@@ -48,6 +48,8 @@ func (r *run) usesEbb() bool { return r.Design == "ebb" || r.Design == "null" }
 // result is what a run's measured requests saw. All times count from when a request was due.
 type result struct {
 	P99 []time.Duration // of replies, by window
+	// Median is that of baseline, since the event.
+	Median time.Duration
 	// Requests counts those since the event. Enhanced is how many of them Ebb enhanced, and Plans when a fixed rate's plans ended.
 	Requests, Enhanced int
 	Plans              []time.Duration
@@ -57,6 +59,8 @@ type result struct {
 	Busy []float64
 	// Stolen is the most that a hypervisor took from one of the run's cores in a second.
 	Stolen float64
+	// Preempted is how long the shards waited while other processes had their cores.
+	Preempted time.Duration
 }
 
 // conditions describes the load and the machine as the run found them.
@@ -64,7 +68,7 @@ func (r result) conditions() string {
 	span := func(busy []float64) string {
 		return fmt.Sprintf("%.0f-%.0f", 100*slices.Min(busy), 100*slices.Max(busy))
 	}
-	return fmt.Sprintf("%s %s %.1f %d %.0f", span(r.Busy[:eventAt/time.Second]), span(r.Busy[eventAt/time.Second:]), r.Read.Seconds()*1e3, r.Stall.Milliseconds(), 100*r.Stolen)
+	return fmt.Sprintf("%s %s %.1f %d %.0f %d", span(r.Busy[:eventAt/time.Second]), span(r.Busy[eventAt/time.Second:]), r.Read.Seconds()*1e3, r.Stall.Milliseconds(), 100*r.Stolen, r.Preempted.Milliseconds())
 }
 
 func mean(values []float64) (mean float64) {
@@ -132,10 +136,11 @@ type service struct {
 	offers       bool
 	zero         time.Time
 
-	mu      sync.Mutex
-	seconds [][]time.Duration
-	reading time.Duration
-	replies []reply
+	mu        sync.Mutex
+	seconds   [][]time.Duration
+	reading   time.Duration
+	baselines []time.Duration
+	replies   []reply
 	result
 }
 
@@ -186,6 +191,9 @@ func (s *service) play(ctx context.Context, r *run, share float64) (result, erro
 	}
 	err := all.Wait()
 	s.Read = s.reading / time.Duration(max(len(slices.Concat(s.seconds...)), 1))
+	if slices.Sort(s.baselines); len(s.baselines) > 0 {
+		s.Median = s.baselines[len(s.baselines)/2]
+	}
 	for i := 0; i+windowSeconds <= len(s.seconds) && err == nil; i++ {
 		times := slices.Sorted(slices.Values(slices.Concat(s.seconds[i : i+windowSeconds]...)))
 		s.P99 = append(s.P99, times[len(times)*99/100])
@@ -193,7 +201,7 @@ func (s *service) play(ctx context.Context, r *run, share float64) (result, erro
 	return s.result, errors.Join(err, r.log(s.replies))
 }
 
-// watch fills in Busy and Stolen.
+// watch fills in Busy, Stolen and Preempted.
 func (s *service) watch(ctx context.Context, firstCore int) error {
 	proc, err := procfs.NewDefaultFS()
 	if err != nil {
@@ -204,7 +212,8 @@ func (s *service) watch(ctx context.Context, firstCore int) error {
 	if err != nil {
 		return err
 	}
-	before, since := s.apart.cpu(ctx), time.Now()
+	before, since, preempted := s.apart.cpu(ctx), time.Now(), s.apart.preempted(ctx, proc)
+	defer func() { s.Preempted = s.apart.preempted(ctx, proc) - preempted }()
 	for second := range s.seconds {
 		time.Sleep(time.Until(s.zero.Add(time.Duration(second+1) * time.Second)))
 		cpu, now := s.apart.cpu(ctx), time.Now()
@@ -256,6 +265,7 @@ func (s *service) serve(ctx context.Context, q request) error {
 	s.replies = append(s.replies, reply{q.at, took, began.Sub(due), read, baseline - read - q.other, res.Explanation.Held, res.Explanation.Cutoff, res.Reason})
 	s.reading, s.Stall = s.reading+read, max(s.Stall, began.Sub(due))
 	if q.at >= eventAt {
+		s.baselines = append(s.baselines, took-res.Explanation.Held)
 		s.Requests, s.Enhanced = s.Requests+1, s.Enhanced+res.Value/deepReads
 	}
 	return err
