@@ -88,6 +88,8 @@ type verdict struct {
 	guilty, retried []*work
 	share           float64
 	cleared         bool
+	// relapse says that the retried have been through this already.
+	relapse bool
 }
 
 func (s *signal) verdict() verdict {
@@ -112,12 +114,30 @@ func (s *signal) verdict() verdict {
 		return verdict{guilty: those(p.suspects, func(w *work) bool { return len(rising) == 0 || w.rising() })}
 	case len(rising) > 0 && s.backlog(p.peak) > 0: // The queue hid how far past its limit they had got.
 		return verdict{guilty: rising}
+	case len(rising) > 0 && s.mayBeChance(accused):
+		return verdict{retried: uncut, relapse: true}
 	case len(rising) > 0:
 		return verdict{guilty: rising, share: retreatShare}
 	case len(accused) > 0:
 		return verdict{guilty: running, share: retreatShare, retried: uncut}
 	}
 	return verdict{guilty: those(p.suspects, s.needsNoRetry), share: retreatShare, retried: uncut}
+}
+
+// mayBeChance reports whether a relapse is too little to convict on. Trouble that is known to come and go by itself will
+// now and then do so in step with two probes, but seldom with four. Failures get no more trials, since each would fail requests.
+func (s *signal) mayBeChance(accused []*work) bool {
+	return s.kind != failures && s.alibi > 0 && s.relapses < moreTrials && !slices.ContainsFunc(accused, func(w *work) bool { return w.strikes > 0 })
+}
+
+// remember keeps what a probe says of how far later ones can be trusted.
+func (s *signal) remember(v verdict) {
+	if s.relapses++; !v.relapse {
+		s.relapses = 0
+	}
+	if v.cleared || !s.helped() {
+		s.alibi = alibiLasts
+	}
 }
 
 // judge ends a signal's probe.
@@ -131,6 +151,7 @@ func (s *Scope) judge(g *signal) {
 		g.probe = nil
 		return
 	}
+	g.remember(v)
 	for _, w := range v.retried {
 		w.cause, w.evidence, cost = g, g.describe(p.peak), max(cost, p.age+ramp/2)
 		if v.cleared {

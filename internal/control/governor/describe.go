@@ -26,7 +26,7 @@ func Describe(c *pb.CutStatus) string {
 	case limited:
 		next = "They have given up most of that growth, and will try again within a few minutes."
 	case stateNames[growing]:
-		next = "That came and went with extra work. More is now being tried, one plan at a time."
+		next = "That came and went with extra work. More is now being tried."
 	}
 	return fmt.Sprintf("on endpoint %q %s. %s %s", c.Endpoint, where, c.Evidence, next)
 }

@@ -73,12 +73,13 @@ func (e *endpoint) observe(step Step, lag time.Duration) [2]sample {
 	} else if local.count <= times.count {
 		times, failed = times.plus(local.times(-1)), failed-localFailed
 	}
-	var load sample
+	// Until the load is known, neither is the noise. The first readings are the reference for all others, so they must not be trusted too far.
+	load, busy := sample{}, mostBusy
 	if e.age > partialStart {
-		load = sample{count: all, seconds: cmp.Or(step.ClientSeconds, seconds)}
+		load, busy = sample{count: all, seconds: cmp.Or(step.ClientSeconds, seconds)}, step.Busy
 	}
 	e.age, e.times, e.latest = e.age+elapsed, times, e.latest.then(times, latestMemory)
-	e.response.queue = queueAt(step.Busy)
+	e.response.queue, e.response.cellsAgree = queueAt(busy), e.unhandled < cellsFirst
 	e.response.observe(elapsed, times, load, e.step.GetPlans(), all)
 	return [...]sample{times, shareSample(failed, times.count+failed, seconds)}
 }

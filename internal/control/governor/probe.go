@@ -90,7 +90,7 @@ func (s *signal) falling(before, now sample) bool {
 // helped reports whether the trouble has clearly eased since the plans stopped.
 func (s *signal) helped() bool {
 	p := s.probe
-	if p.without.count == 0 {
+	if p.without.count == 0 || s.kind == latency && !p.first && s.gone(p.without) {
 		return true
 	}
 	if s.kind == starvation { // The level is a median already, with little noise.

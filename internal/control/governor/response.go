@@ -46,6 +46,10 @@ type response struct {
 	harms bool
 	// stood is for how long it has been.
 	stood time.Duration
+	// cellsAgree says that most cells have just seen trouble by their own tests, and seconded that they had when the verdict came.
+	cellsAgree, seconded bool
+	// served counts the verdicts in a row that have run their term.
+	served int
 }
 
 // dose follows the share of an endpoint's requests that attempt one plan.
@@ -88,7 +92,7 @@ func (r *response) dose(plan string) *dose {
 // forget frees a plan's term, and ends a verdict that it had a part in.
 func (r *response) forget(plan string) {
 	if i := r.indexOf(plan); i >= 0 {
-		r.doses[i], r.harms = &dose{}, false
+		r.doses[i], r.harms, r.served = &dose{}, false, 0
 		for _, d := range r.doses {
 			d.peak = d.before
 		}
@@ -172,7 +176,7 @@ func (r *response) learn(x []float64) (taken bool) {
 	// Misses that differ are chance. Misses that agree, though the plans have not grown, are the fleet's own drift.
 	surprise := min(square(miss-r.missed)/(variance+2*chance), mostSigmas*mostSigmas)
 	r.noise = max(r.noise*(1+(surprise-1)*(1-fade(r.times.span(), readingClumpMemory))), 1.0/leastClumping)
-	if r.eased(x) {
+	if r.eased(x) && r.drained() {
 		r.wander += (miss*r.missed/r.times.seconds - r.wander) * (1 - fade(r.times.span(), readingClumpMemory))
 	}
 	r.missed, r.gross = miss, 0
@@ -199,11 +203,36 @@ func (r *response) judge(x []float64) {
 		r.slow = max(r.slow-r.gathered, 0)
 	}
 	r.slow = min(r.slow, 2*longestStall)
-	evidence := r.evidence((*dose).growth)
-	r.harms = evidence > harmsSigmas && r.slow > longestStall || r.harms && evidence > stillHarmsSigmas
-	if r.stood += r.gathered; !r.harms {
+	r.decide()
+}
+
+// decide begins and ends verdicts. However clear one is, it may rest on a slowdown that only happened to come
+// and go with the work. So it has a term, after which growth must show the harm again, and only confirmation lengthens that.
+func (r *response) decide() {
+	if !r.harms {
+		r.seconded = r.cellsAgree
+	}
+	evidence, support, confirmed := r.evidence((*dose).growth), 0.0, r.served
+	if r.seconded {
+		support, confirmed = secondedSigmas, confirmed+1
+	}
+	r.harms = evidence+support > harmsSigmas && r.slow > longestStall || r.harms && evidence+support > stillHarmsSigmas
+	if r.stood += r.gathered; r.harms && r.stood >= firstRest<<min(termDoublings*confirmed, mostDoublings) {
+		if r.harms, r.served = false, r.served+1; evidence > stillHarmsSigmas {
+			r.fit.doubt(r.mix((*dose).growth), square(evidence/stillHarmsSigmas))
+		}
+	}
+	if !r.harms {
 		r.stood = 0
 	}
+	if evidence < 0 {
+		r.served = 0
+	}
+}
+
+// drained reports whether the plans have had little for some moments, so that a queue that they built is not taken for drift.
+func (r *response) drained() bool {
+	return r.eased(r.mix(func(d *dose) float64 { return 2 * d.latest }))
 }
 
 // eased reports whether the plans have under half of their peak.
@@ -247,7 +276,11 @@ func (r *response) pace() float64 {
 		return 1
 	}
 	hint := (r.latest.mean() - r.fit.mean[base]) / leastHint(r.latest, r.queue)
-	return min(max(2*(1-hint), leastPace-turnsBack*max(noisyQueue-r.queue, 0)), 1)
+	least := leastPace - turnsBack*max(noisyQueue-r.queue, 0)
+	if hint > plainHint {
+		return min(least, 0)
+	}
+	return min(max(2*(1-hint), least), 1)
 }
 
 // leastHint is the least slowdown of some times that is worth slowing growth for. The fuller

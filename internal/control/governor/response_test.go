@@ -63,3 +63,18 @@ func TestASlowdownThatStaysWithoutThePlansDoesNotKeepThemDown(t *testing.T) {
 		}
 	}
 }
+
+func TestASlowdownThatOnceComesAndGoesWithGrowthCostsUnderAMinute(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(5) {
+		s, over := newStart(t, seed), false
+		s.slower = func(string) float64 {
+			over = over || s.allowances["deep"].Harms()
+			return either(over, 1, 1+0.3*(s.share["deep"]+s.share["heavy"]))
+		}
+		if s.run(time.Minute); !over {
+			t.Fatal("no growth was given up")
+		}
+		s.within("the plans' share", s.run(10*second), 1, 1)
+	}
+}

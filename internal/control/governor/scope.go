@@ -140,11 +140,12 @@ func (s *Scope) signals() iter.Seq2[*endpoint, *signal] {
 	}
 }
 
-// raise moves every limit. Plans that were cut for the same trouble grow one at a time, so that a relapse names its cause.
+// raise moves every limit. Plans that were cut for the same trouble first grow back together, so that a wrong
+// cut is soon over. After a relapse they grow one at a time, so that the next names its cause.
 func (s *Scope) raise(elapsed time.Duration, seconds float64) {
 	for _, w := range s.works {
 		hasTurn := func(other *work) bool {
-			return other != w && other.cause == w.cause && other.state == growing && other.rising()
+			return other != w && other.cause == w.cause && other.state == growing && other.rising() && max(w.strikes, other.strikes) > 1
 		}
 		switch {
 		case w.state != free && w.cause != nil && w.cause.unheard: // Nothing would show a relapse.

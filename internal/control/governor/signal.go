@@ -51,6 +51,10 @@ type signal struct {
 	retests int
 	// blamed is the trouble that last brought a lasting cut.
 	blamed sample
+	// alibi is for how much longer the trouble is known to come without the plans too.
+	alibi time.Duration
+	// relapses counts the times in a row that it has come back with plans that were returning.
+	relapses int
 }
 
 // spell is trouble that is under way.
@@ -188,7 +192,7 @@ func (s *signal) discard(span time.Duration) {
 }
 
 func (s *signal) pass(elapsed time.Duration) {
-	s.excuse.doubted = max(s.excuse.doubted-elapsed, 0)
+	s.alibi, s.excuse.doubted = max(s.alibi-elapsed, 0), max(s.excuse.doubted-elapsed, 0)
 	if s.excuse.left -= elapsed; s.excuse.left <= 0 {
 		s.excuse = excuse{}
 	}

@@ -102,8 +102,10 @@ const (
 	firstRest, firstClimb, restShows, climbShows, mostDoublings = 20 * time.Second, 20 * time.Second, 3, 6, 4
 	// A cut for stolen time lasts only shortRest, and leaves shortShare, which adds under stolenBy to a loss of 13%.
 	shortRest, shortShare = 15 * time.Second, 0.15
-	// Growth after a cut is compared with the last restedMemory before it.
-	restedMemory = 3 * time.Second
+	// Growth after a cut is compared with the last restedMemory before it. That is done at every step, so it takes relapseSigmas to end it.
+	restedMemory, relapseSigmas = 3 * time.Second, 3
+	// For alibiLasts after trouble was seen without the plans, it must follow them moreTrials more times to convict them.
+	alibiLasts, moreTrials = 5 * time.Minute, 2
 	// At clearedRatio times the rate that did harm, the harm has passed.
 	clearedRatio = 1.25
 	// A growing plan keeps its turn through turnLasts with too few requests. Its cut ends after liftAfter of that, which outlasts a job that runs each minute.
@@ -143,6 +145,8 @@ const (
 	// Growth slows to leastPace while latency over latestMemory is hintFrom and hintSigmas above what it is without
 	// the plan, and begins to at half of that. It goes on, since a hint on busy hosts is often chance, and only more work can show that it is not.
 	latestMemory, hintFrom, hintSigmas, leastPace = 1250 * time.Millisecond, 0.015, 1.7, 0.3
+	// A slowdown of plainHint times that is no chance, and stops growth.
+	plainHint = 2.5
 	// Under noisyQueue a hint means more, and the least pace is turnsBack lower for each request less in the queue.
 	noisyQueue, turnsBack = 1.5, 1.5
 	// hintFrom and hintSigmas grow with the queue at the busiest hosts, which is taken to be at least leastQueue, and as at mostBusy at most. Cells assume typicalBusy.
@@ -150,6 +154,9 @@ const (
 	// A plan harms baseline if it adds harmsBy, at harmsSigmas, and until that is under stillHarmsSigmas.
 	// It then keeps to what would add harmlessBy, but to no less than leastShare of its first allowance.
 	harmsBy, harmsSigmas, stillHarmsSigmas, harmlessBy = 0.05, 2.25, 1, 0.015
+	// Cells that see trouble too count for secondedSigmas, since they do so in only one healthy start of 40.
+	// A verdict lasts firstRest at most. Their agreement, and each repeat, doubles that termDoublings times.
+	secondedSigmas, termDoublings = 1, 2
 	// Giving up the growth tests that verdict, which takes harmStands.
 	harmStands = 5 * time.Second
 	// An allowance grows until it is allowanceRoom times the plan's attempts, so that their noise meets no toll.

@@ -69,7 +69,8 @@ func (w *work) grew() bool {
 // slowsAgain reports whether baseline is a little slower than it was while the plan rested.
 func (w *work) slowsAgain() bool {
 	now := w.at.latest
-	return now.mean()-w.rested.mean()-swell(now, w.rested) > leastHint(now, queueAt(typicalBusy))
+	slower := now.mean() - w.rested.mean()
+	return slower-swell(now, w.rested) > leastHint(now, queueAt(typicalBusy)) && slower > relapseSigmas*w.at.signals[latency].noise(now, w.rested)
 }
 
 // suffers reports whether clearly more of the plan's attempts are late or fail, as they do if it waits for something that it has filled.

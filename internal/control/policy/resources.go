@@ -61,6 +61,8 @@ func (r *resource) spareShare(prior float64) float64 {
 type pool struct {
 	config.Pool
 	resource
+	// latest has only the last moment's use.
+	latest     resource
 	shards     map[string]*resource // the live ones
 	shardNames []string             // sorted
 
@@ -164,6 +166,8 @@ func (p *pool) learn(elapsed time.Duration, r *pb.PoolReport) {
 	p.elapsed = p.elapsed*keep + elapsed.Seconds()
 	p.fade(keep)
 	p.add(r.GetGates().GetUse())
+	p.latest.fade(fade(elapsed, step))
+	p.latest.add(r.GetGates().GetUse())
 	for _, s := range p.shards {
 		s.fade(keep)
 	}

@@ -112,11 +112,16 @@ func (b *Brain) storeStatus(p *pool) *pb.StoreStatus {
 
 // fullestQueue is the use of the busiest resource that plans grow beside. A window keeps its store nearly
 // full and bounds the delay itself, so the little that this adds to baseline is no sign of hidden harm.
+// A rise in load makes latency noisier at once, so it counts before the average has followed.
 func (b *Brain) fullestQueue() float64 {
+	busy := b.busiest()
 	for _, p := range b.pools {
 		if p.store.admitted >= 1 {
 			return 1
 		}
+		if !p.Opportunistic {
+			busy = max(busy, ratio(p.latest.baseline, p.latest.total))
+		}
 	}
-	return b.busiest()
+	return busy
 }
