@@ -1,7 +1,7 @@
 # Testers' cases, run again during 0.4
 
 Models that wrote none of the code left scripts for the bugs that they had found in 0.2 and 0.3. On 2027-01-08 we ran 136 of them, on wrong answers, records,
-replies, decisions and recovery, and six on deployment. All held except those below. The five on latency need quiet cores, and were not run as a list.
+replies, decisions and recovery, and six on deployment. All held except those below. The five on latency and the 13 older scripts all held at 569c773, where those on deployment ran again with the same results.
 
 | Case | Result | Why |
 |---|---|---|
