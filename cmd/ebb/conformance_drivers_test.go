@@ -140,6 +140,15 @@ func goPlans(user string) ebb.Plans[string] {
 			time.Sleep(50 * time.Millisecond)
 			return "partial", nil
 		},
+		"impatient": func(ctx context.Context) (string, error) {
+			brief, stop := context.WithCancel(ctx)
+			time.AfterFunc(time.Millisecond, stop)
+			if _, err := call(brief, "", "wide"); err == nil {
+				return "", errors.New("the timer was slower than the call")
+			}
+			time.Sleep(100 * time.Millisecond)
+			return "partial", nil
+		},
 		"first": func(ctx context.Context) (string, error) { began.Add(1); return call(ctx, "", "booked") },
 		"second": func(ctx context.Context) (string, error) {
 			answer, err := call(ctx, "", "model")

@@ -71,6 +71,11 @@ def with_threads(client, script, user):
         method("slow").future(user)
         return "partial"
 
+    def impatient():
+        method("wide").future(user)
+        time.sleep(0.1)
+        return "partial"
+
     began = []
     plans = {
         "grpc": lambda: call("model"),
@@ -84,6 +89,7 @@ def with_threads(client, script, user):
         "failed": lambda: 1 / 0,
         "partial": partial,
         "unawaited": unawaited,
+        "impatient": impatient,
         "refused": lambda: call("narrow"),
         "first": lambda: began.append("after ") or call("booked"),
         "second": lambda: (lambda answer: "".join(began) + answer)(call("model")),
@@ -129,6 +135,11 @@ async def with_asyncio(client, script, user):
             await asyncio.wait_for(call("slow"), 0.005)
         return "partial"
 
+    async def impatient():
+        await asyncio.wait([asyncio.create_task(call("wide"))], timeout=0.001)
+        await asyncio.sleep(0.1)
+        return "partial"
+
     async def second():
         answer = await call("model")
         return "".join(began) + answer
@@ -146,6 +157,7 @@ async def with_asyncio(client, script, user):
         "failed": lambda: 1 / 0,
         "partial": partial,
         "unawaited": unawaited,
+        "impatient": impatient,
         "refused": lambda: call("narrow"),
         "first": lambda: began.append("after ") or call("booked"),
         "second": second,

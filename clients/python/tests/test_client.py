@@ -139,7 +139,6 @@ def test_a_call_that_is_cancelled_before_its_first_turn_is_unfinished(agent, mea
     assert run_under_asyncio(agent, meanwhile, plan).integer() == 1
 
 
-@pytest.mark.xfail(reason="Ebb cannot see that asyncio.wait has timed out", raises=AssertionError, strict=True)
 def test_a_plan_that_stops_waiting_for_a_part_is_unfinished(agent, meanwhile):
     async def plan():
         may_end, ended = asyncio.Event(), asyncio.Event()
@@ -156,6 +155,46 @@ def test_a_plan_that_stops_waiting_for_a_part_is_unfinished(agent, meanwhile):
         return result
 
     assert run_under_asyncio(agent, meanwhile, plan).integer() == 1
+
+
+async def a_step():
+    with ebb.local("here"):
+        await asyncio.sleep(0)
+
+
+async def awaited_when_done(code):
+    await asyncio.wait([task := asyncio.create_task(code)])
+    await task
+
+
+async def in_a_group(code):
+    async with asyncio.TaskGroup() as group:
+        group.create_task(code)
+
+
+@pytest.mark.parametrize(
+    "take",
+    [
+        asyncio.create_task,
+        asyncio.gather,
+        asyncio.shield,
+        awaited_when_done,
+        lambda code: asyncio.wait_for(code, PATIENCE),
+        lambda code: next(asyncio.as_completed([code])),
+        lambda code: asyncio.to_thread(asyncio.run, code),
+        pytest.param(in_a_group, marks=pytest.mark.skipif(not hasattr(asyncio, "TaskGroup"), reason="before 3.11")),
+    ],
+)
+@pytest.mark.parametrize("taken", [False, True])
+def test_a_step_counts_only_if_every_task_between_it_and_the_plan_is_taken(agent, meanwhile, take, taken):
+    async def middle():
+        await take(a_step())
+
+    async def plan():
+        await asyncio.wait([task := asyncio.create_task(middle())])
+        return taken and task.result()
+
+    assert run_under_asyncio(agent, meanwhile, plan).integer() == (0 if taken else 1)
 
 
 @pytest.mark.parametrize("under_asyncio", [False, True])

@@ -1,6 +1,5 @@
 """Measures the CPU time that plans take from the interpreter, which baseline needs too. The agent rations it."""
 
-import asyncio
 import threading
 import time
 from collections.abc import Callable, Coroutine, Generator
@@ -48,19 +47,7 @@ def metered(account: Account, code: Callable[..., T], *args: object) -> T:
         _meter.account, _meter.in_turn = outer
 
 
-def meter_tasks(loop: asyncio.AbstractEventLoop, payer: Callable[[], Account | None]) -> None:
-    """Has each new task charged to the account that payer gives as it is made. An earlier task factory still runs."""
-    inner = loop.get_task_factory()
-
-    def new_task(loop: asyncio.AbstractEventLoop, code: Any, **options: Any) -> "asyncio.Future[Any]":
-        if (account := payer()) is not None and asyncio.iscoroutine(code):
-            code = _Metered(code, account)
-        return inner(loop, code, **options) if inner else asyncio.Task(code, loop=loop, **options)
-
-    loop.set_task_factory(new_task)
-
-
-class _Metered(Coroutine[Any, Any, T]):
+class Metered(Coroutine[Any, Any, T]):
     """A coroutine that charges each of its turns on the loop."""
 
     def __init__(self, code: Coroutine[Any, Any, T], account: Account) -> None:

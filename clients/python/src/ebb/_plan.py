@@ -53,6 +53,19 @@ class Run:
             interrupt()
 
 
+class Branch:
+    """A task that a scope has started, itself or through another. Its steps are of use only if it is taken."""
+
+    def __init__(self, parent: "Branch | None") -> None:
+        self.parent, self.taken = parent, False
+
+    def is_joined(self) -> bool:
+        link: Branch | None = self
+        while link and link.taken:
+            link = link.parent
+        return link is None
+
+
 class Scope:
     """A plan, or one part of it."""
 
@@ -61,7 +74,12 @@ class Scope:
         self.paused_cpu = 0
         self.http: set[int] = set()  # the steps that make HTTP calls
         self._unfinished: set[int] = set()
+        self._branches: set[Branch] = set()  # those that have made a step
         self._slice_ends = 0.0
+
+    def enter(self) -> None:
+        current.set(self)
+        branch.set(None)
 
     def begin(self) -> int:
         """Counts a step as unfinished before it runs. `step` takes the id."""
@@ -81,6 +99,8 @@ class Scope:
             self._blame(error)
             raise
         _cpu.mark(self.run)
+        if made_by := branch.get():
+            self._branches.add(made_by)
         self._unfinished.remove(ident)
 
     def async_step(self, work: Callable[[], Awaitable[T]]) -> Coroutine[Any, Any, T]:
@@ -109,8 +129,10 @@ class Scope:
     def returned(self, error: BaseException | None) -> None:
         if error is not None:
             self._blame(error)
-        run = self.run
-        run.session.returned(self.id, len(self._unfinished), run.error, late=not run.time_left(), http=len(self.http))
+        run, unfinished = self.run, len(self._unfinished)
+        if left := sum(not each.is_joined() for each in self._branches.copy()):
+            self._blame(PlanError("ebb: the plan returned without awaiting a task that made one of its steps"))
+        run.session.returned(self.id, unfinished + left, run.error, late=not run.time_left(), http=len(self.http))
 
     @contextmanager
     def local(self, stage: str) -> Iterator[None]:
@@ -255,6 +277,7 @@ def call_body(stage: str, method: str, metadata: Metadata | None, message: bytes
 
 
 current: ContextVar[Scope | None] = ContextVar("ebb_scope", default=None)
+branch: ContextVar[Branch | None] = ContextVar("ebb_branch", default=None)
 baseline_stores: ContextVar[set[str] | None] = ContextVar("ebb_stores", default=None)
 
 

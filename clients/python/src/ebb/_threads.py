@@ -157,7 +157,7 @@ class _Race(Race[T, Callable[[], T]]):
 
 
 def _run_in(scope: Scope, code: Callable[[], None]) -> BaseException | None:
-    current.set(scope)
+    scope.enter()
     _cpu.charge(scope.run)
     failure = None
     try:

@@ -5,11 +5,10 @@ import atexit
 import contextlib
 import functools
 import socket
-import weakref
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Mapping
 from typing import Any, Concatenate, ParamSpec, TypeVar
 
-from . import _cpu, _wire
+from . import _cpu, _tasks, _wire
 from ._channel import Channel, Method
 from ._handover import AgentOutcomes
 from ._plan import Metadata, Part, Run, Scope, current, reader, scope_for
@@ -246,38 +245,28 @@ class _Race(Race[T, Callable[[], Awaitable[T]]]):
             with contextlib.suppress(RuntimeError):  # The loop has closed.
                 task.get_loop().call_soon_threadsafe(self._cancel, task)  # A read may end on another thread.
 
-        _meter_plans(asyncio.get_running_loop())
+        _tasks.watch(asyncio.get_running_loop())
         task = _start_in(scope, run)
         scope.run.interrupt = interrupt
 
 
-_factories: "weakref.WeakSet[object]" = weakref.WeakSet()
-
-
-def _meter_plans(loop: asyncio.AbstractEventLoop) -> None:
-    """Is called for each plan, since the application may have set a task factory of its own meanwhile."""
-    if loop.get_task_factory() not in _factories:
-        _cpu.meter_tasks(loop, lambda: scope.run if (scope := current.get()) else None)
-        _factories.add(loop.get_task_factory())
-
-
-_tasks: set[asyncio.Task[Any]] = set()  # The loop keeps only weak references.
+_running: set[asyncio.Task[Any]] = set()  # The loop keeps only weak references.
 
 
 def _start_in(scope: Scope, code: Callable[[], Awaitable[T]]) -> asyncio.Task[T]:
     async def run() -> T:
-        current.set(scope)
+        scope.enter()
         try:
             return await code()
         except SystemExit as error:  # It would stop the loop.
             raise RuntimeError("ebb: the plan called exit") from error
 
     def report(task: asyncio.Task[T]) -> None:
-        _tasks.remove(task)
+        _running.remove(task)
         scope.returned(PlanEnded() if task.cancelled() else task.exception())
 
     task = asyncio.create_task(run())
-    _tasks.add(task)
+    _running.add(task)
     task.add_done_callback(report)
     return task
 

@@ -1,15 +1,13 @@
 package io.github.lanternfeed.ebb;
 
-import java.util.concurrent.CompletionStage;
-
 /**
  * An enhanced computation, which gives a whole result as baseline does.
  *
- * <p>It starts on a thread of its own, which it may block. It may outlive its request, so it must have no side effects
+ * <p>It runs on a thread of its own, which it may block. It may outlive its request, so it must have no side effects
  * that matter.
  */
 @FunctionalInterface
 public interface Plan<T> {
   /** Makes every call through the scope. */
-  CompletionStage<T> run(Scope scope) throws Exception;
+  T run(Scope scope) throws Exception;
 }

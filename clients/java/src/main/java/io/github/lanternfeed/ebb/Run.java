@@ -57,14 +57,10 @@ final class Run {
     exchanges.forEach(Session.Listener::lose);
   }
 
-  /** Returns a call's outcome, or fails at the plan's end, even if the agent is frozen. */
-  <T> CompletableFuture<T> whileWanted(CompletableFuture<T> call) {
-    CompletableFuture<T> outcome = call.copy();
-    ended.thenRun(() -> {
-      if (!outcome.isDone()) {
-        outcome.completeExceptionally(PlanException.ended());
-      }
-    });
+  /** Returns a future that fails at the plan's end, even if the agent is frozen. */
+  <T> CompletableFuture<T> whileWanted() {
+    CompletableFuture<T> outcome = new CompletableFuture<>();
+    ended.thenRun(() -> outcome.completeExceptionally(PlanException.ended()));
     return outcome;
   }
 

@@ -9,10 +9,12 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -24,7 +26,7 @@ import java.util.function.Function;
 /**
  * A running plan, or one part of it. Any thread may use it.
  *
- * <p>If one of its steps fails, or is unfinished when the plan ends, the request gets baseline, even if the plan has
+ * <p>If one of its steps fails, or is not joined before the plan ends, the request gets baseline, even if the plan has
  * handled the error. Once the plan is no longer wanted, its steps fail with a {@link PlanException}.
  */
 public final class Scope {
@@ -39,7 +41,7 @@ public final class Scope {
   private final int part;
   private final int parts;
   private final String shard;
-  private final AtomicInteger unfinished = new AtomicInteger();
+  private final Set<Step<?>> unjoined = ConcurrentHashMap.newKeySet();
   private final AtomicInteger httpCalls = new AtomicInteger();
 
   Scope(Run run, long id, int part, int parts, String shard) {
@@ -71,12 +73,12 @@ public final class Scope {
   }
 
   /** Makes a unary gRPC call to a stage. The method is named as "package.Service/Method". */
-  public CompletableFuture<byte[]> call(String stage, String method, byte[] message) {
+  public Step<byte[]> call(String stage, String method, byte[] message) {
     return call(stage, method, message, Map.of());
   }
 
   /** Makes a unary gRPC call with metadata. */
-  public CompletableFuture<byte[]> call(String stage, String method, byte[] message, Map<String, String> metadata) {
+  public Step<byte[]> call(String stage, String method, byte[] message, Map<String, String> metadata) {
     return step(() -> {
       long call = run.session().nextId();
       Frame frame = new Frame(Frame.CALL, call).integer(id).text(stage).text(rooted(method)).count(2 * metadata.size());
@@ -103,25 +105,25 @@ public final class Scope {
   }
 
   /** Makes an HTTP call to a stage. The request needs no URI. An answer of 429 or 5xx fails the plan. */
-  public CompletableFuture<HttpResponse<byte[]>> http(String stage, String path, HttpRequest.Builder request) {
+  public Step<HttpResponse<byte[]>> http(String stage, String path, HttpRequest.Builder request) {
     return step(() -> {
       httpCalls.incrementAndGet();
       String name = URLEncoder.encode(stage, StandardCharsets.UTF_8).replace("+", "%20");
-      return run.whileWanted(run.session().agent().send("/v1/calls/" + id + "/" + name + rooted(path), request));
+      return run.session().agent().send("/v1/calls/" + id + "/" + name + rooted(path), request);
     });
   }
 
   /** Runs as many parts at once as fit the time left, from 1 to most, and gives their results in order. */
-  public <T> CompletableFuture<List<T>> split(int most, Plan<T> each) {
+  public <T> Step<List<T>> split(int most, Plan<T> each) {
     return inParts(Math.max(most, 1), each);
   }
 
   /** Runs a part for each of the request's shards at once, and gives their results in order. */
-  public <T> CompletableFuture<List<T>> fanOut(Plan<T> each) {
+  public <T> Step<List<T>> fanOut(Plan<T> each) {
     return inParts(0, each);
   }
 
-  private <T> CompletableFuture<List<T>> inParts(int most, Plan<T> each) {
+  private <T> Step<List<T>> inParts(int most, Plan<T> each) {
     long split = run.session().nextId();
     Map<Integer, CompletableFuture<T>> begun = new TreeMap<>();
     Function<Fields, CompletableFuture<Void>> beginPart = frame -> {
@@ -141,7 +143,7 @@ public final class Scope {
    * Wraps one round trip to a store. It begins on a thread of the client's, once the plan has its turn there. With a
    * store client that blocks, return a completed future.
    */
-  public <T> CompletableFuture<T> read(String store, Callable<? extends CompletionStage<T>> roundTrip) {
+  public <T> Step<T> read(String store, Callable<? extends CompletionStage<T>> roundTrip) {
     return step(() -> {
       long work = run.session().nextId();
       AtomicLong began = new AtomicLong();
@@ -156,8 +158,8 @@ public final class Scope {
   }
 
   /** Computes a local stage on this thread. Call {@link #pause} in its loops, and wait for nothing else. */
-  public <T> CompletableFuture<T> local(String stage, Callable<T> compute) {
-    return step(() -> {
+  public <T> T local(String stage, Callable<T> compute) {
+    return this.<T>step(() -> {
       if (!LOCAL_CORES.tryAcquire(run.nanosLeft(), TimeUnit.NANOSECONDS)) {
         throw PlanException.ended();
       }
@@ -173,7 +175,7 @@ public final class Scope {
         }
         endWork(work, cpu, error);
       });
-    });
+    }).join();
   }
 
   /** Lets other threads run, and throws a {@link PlanException} once the plan is not wanted. */
@@ -191,29 +193,27 @@ public final class Scope {
     run.session().send(new Frame(Frame.WORKED, work).integer(nanos).error(Background.unwrap(error)));
   }
 
-  /** Counts work as unfinished from before it begins until it is seen to succeed. */
-  private <T> CompletableFuture<T> step(Callable<CompletionStage<T>> work) {
-    unfinished.incrementAndGet();
-    Step<T> step = new Step<>(run);
-    Thread caller = Thread.currentThread();
+  /** Counts work as unfinished from before it begins until the plan has taken its result. */
+  private <T> Step<T> step(Callable<CompletionStage<T>> work) {
+    CompletableFuture<T> outcome = run.whileWanted();
+    Step<T> step = new Step<>(outcome, unjoined);
+    unjoined.add(step);
     Background.attempt(() -> {
       run.check();
       return work.call();
     }).whenComplete((value, error) -> {
-      Runnable settle = () -> {
-        run.blame(error);
-        if (error == null) {
-          unfinished.decrementAndGet();
-        }
-        step.settle(value, error);
-      };
-      if (Thread.currentThread() == caller) {
-        settle.run();
-      } else { // This may be the session's thread, or a store client's that baseline needs.
-        Background.deliver(settle);
-      }
+      run.blame(error);
+      settle(outcome, value, error);
     });
     return step;
+  }
+
+  private static <T> void settle(CompletableFuture<T> future, T value, Throwable error) {
+    if (error == null) {
+      future.complete(value);
+    } else {
+      future.completeExceptionally(error);
+    }
   }
 
   /** Runs code as this scope. keep gets its result before the agent is told. */
@@ -222,17 +222,13 @@ public final class Scope {
     BiConsumer<T, Throwable> finish = (value, error) -> {
       keep.accept(value);
       run.blame(error);
-      Frame frame = new Frame(Frame.RETURN, id).integer(unfinished.get()).error(run.error());
+      Frame frame = new Frame(Frame.RETURN, id).integer(unjoined.size()).error(run.error());
       run.session().send(frame.flag(run.nanosLeft() == 0).integer(httpCalls.get()));
-      if (error == null) {
-        ended.complete(value);
-      } else {
-        ended.completeExceptionally(error);
-      }
+      settle(ended, value, error);
     };
     Background.start(() -> Background.attempt(() -> {
       run.check();
-      return code.run(this);
+      return CompletableFuture.completedFuture(code.run(this));
     }).whenComplete(finish), noThread -> finish.accept(null, noThread));
     return ended;
   }

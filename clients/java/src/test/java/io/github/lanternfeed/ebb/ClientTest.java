@@ -25,7 +25,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Tests against an agent that each plays by hand, for moments that a real one cannot be made to meet. */
 final class ClientTest {
@@ -111,8 +111,9 @@ final class ClientTest {
     send(result.text("last").integer(0).integer(0).number(1).text("").text(""));
   }
 
-  private static CompletableFuture<String> call(Scope scope) {
-    return scope.call("model", "m", EMPTY).thenApply(reply -> "scores");
+  private static String call(Scope scope) {
+    scope.call("model", "m", EMPTY).join();
+    return "scores";
   }
 
   /** Returns a reply that is held for a plan whose call is unanswered. */
@@ -126,9 +127,8 @@ final class ClientTest {
 
   void testEachReadWaitsForItsTurn() throws Exception {
     BlockingQueue<String> made = new LinkedBlockingQueue<>();
-    begin(scope -> scope.read("features", () -> CompletableFuture.completedFuture(made.add("a")))
-        .thenCompose(first -> scope.read("features", () -> CompletableFuture.completedFuture(made.add("b"))))
-        .thenApply(second -> "rows"));
+    begin(scope -> "" + scope.read("features", () -> CompletableFuture.completedFuture(made.add("a"))).join()
+        + scope.read("features", () -> CompletableFuture.completedFuture(made.add("b"))).join());
     startPlan(PATIENCE, Duration.ZERO);
     for (int code = 0; code < 2; code++) {
       long work = expect(Frame.WORK).integer();
@@ -151,7 +151,13 @@ final class ClientTest {
 
   void testAFrozenAgentHoldsNoHttpCallPastItsPlansEnd() throws Exception {
     CompletableFuture<Throwable> failure = new CompletableFuture<>();
-    begin(scope -> scope.http("model", "/", HttpRequest.newBuilder()).handle((a, e) -> "" + failure.complete(e)));
+    begin(scope -> {
+      try {
+        return "" + scope.http("model", "/", HttpRequest.newBuilder()).join();
+      } catch (RuntimeException e) {
+        return "" + failure.complete(e);
+      }
+    });
     startPlan(Duration.ofHours(1), Duration.ofMillis(10));
     Socket call = listener.accept();
     baseline.complete("base");
@@ -184,31 +190,23 @@ final class ClientTest {
     redial.get().close();
   }
 
-  void testAPlanThatStopsWaitingFailsEvenIfTheAnswerComesBeforeItsEnd() throws Exception {
-    List<Consumer<CompletableFuture<String>>> ways = List.of(
-        call -> call.completeOnTimeout("default", 1, TimeUnit.MILLISECONDS).join(),
-        call -> call.orTimeout(1, TimeUnit.MILLISECONDS).exceptionally(ignored -> "default").join(),
-        call -> new FutureTask<>(() -> call.get(1, TimeUnit.MILLISECONDS)).run(),
-        call -> call.getNow("default"),
-        call -> call.applyToEither(CompletableFuture.completedFuture("default"), String::strip).join(),
-        call -> call.acceptEitherAsync(CompletableFuture.completedFuture("default"), first -> {}).join(),
-        call -> call.runAfterEither(CompletableFuture.completedFuture("default"), () -> {}).join(),
-        call -> call.cancel(false));
-    for (Consumer<CompletableFuture<String>> giveUp : ways) {
-      CompletableFuture<Void> gaveUp = new CompletableFuture<>();
-      begin(scope -> {
-        CompletableFuture<String> call = call(scope);
-        giveUp.accept(call.thenApply(String::strip));
-        gaveUp.complete(null);
-        return call;
-      });
-      startPlan(PATIENCE, Duration.ZERO);
-      await(gaveUp);
+  void testAStepCanOnlyBeJoined() {
+    Stream<Method> own = Stream.of(Step.class.getMethods()).filter(each -> each.getDeclaringClass() != Object.class);
+    check(own.map(each -> each.getName() + each.getParameterCount()).toList(), List.of("join0"));
+  }
+
+  void testAStepThatIsNotJoinedIsUnfinishedEvenIfItsAnswerCameInTime() throws Exception {
+    begin(scope -> {
+      scope.call("model", "m", EMPTY);
+      Step<byte[]> second = scope.call("model", "m", EMPTY);
+      return "" + second.join().length + second.join().length;
+    });
+    startPlan(PATIENCE, Duration.ZERO);
+    for (int call = 0; call < 2; call++) {
       send(new Frame(Frame.REPLY, expect(Frame.CALL).integer()).integer(0).text("").bytes(EMPTY));
-      Fields returned = expect(Frame.RETURN);
-      check(List.of(returned.integer(), returned.integer()), List.of(7L, 0L));
-      check(returned.text().contains("stopped waiting"), true);
     }
+    Fields returned = expect(Frame.RETURN);
+    check(List.of(returned.integer(), returned.integer()), List.of(7L, 1L));
   }
 
   void testAFirstChoiceThatEndsLateDoesNotReplaceTheSecond() throws Exception {
@@ -216,7 +214,7 @@ final class ClientTest {
     final CompletableFuture<Result<String>> reply = begin(scope -> {
       CompletableFuture<String> run = new CompletableFuture<>();
       runs.add(run);
-      return run;
+      return run.join();
     });
     startPlan(PATIENCE, Duration.ZERO);
     final CompletableFuture<String> first = runs.take();

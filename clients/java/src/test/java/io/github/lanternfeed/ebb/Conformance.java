@@ -74,46 +74,74 @@ final class Conformance {
     return CompletableFuture.completedFuture("base:" + user);
   }
 
-  private CompletableFuture<String> call(Scope scope, String stage) {
-    return scope.call(stage, "test.Model/Score", message).thenApply(reply -> new String(reply, StandardCharsets.UTF_8));
+  private Step<byte[]> send(Scope scope, String stage) {
+    return scope.call(stage, "test.Model/Score", message);
+  }
+
+  private static String text(byte[] bytes) {
+    return new String(bytes, StandardCharsets.UTF_8);
+  }
+
+  private String call(Scope scope, String stage) {
+    return text(send(scope, stage).join());
+  }
+
+  private static String orPartial(Step<byte[]> call) {
+    try {
+      return text(call.join());
+    } catch (PlanException ignored) {
+      return "partial";
+    }
   }
 
   private Plan<String> plan(String name) {
     return switch (name) {
-      case "http" -> scope -> scope
-          .http("web", "/a%2Fb?c=d", HttpRequest.newBuilder().POST(HttpRequest.BodyPublishers.ofString(user)))
-          .thenApply(answer -> new String(answer.body(), StandardCharsets.UTF_8));
-      case "split" -> scope -> scope.split(2, part -> call(part, "wide").thenApply(score -> part.part() + score))
-          .thenApply(parts -> String.join("+", parts));
-      case "shards" -> scope -> scope.fanOut(part -> call(part, "index").thenApply(part.shard()::concat))
-          .thenApply(parts -> String.join("+", parts));
+      case "http" -> this::post;
+      case "split" -> scope -> String.join("+", scope.split(2, part -> part.part() + call(part, "wide")).join());
+      case "shards" -> scope -> String.join("+", scope.fanOut(part -> part.shard() + call(part, "index")).join());
       case "deep" -> this::deep;
       case "feed" -> this::feed;
       case "late" -> scope -> call(scope, "slow");
-      case "failed" -> scope -> null;
-      case "partial" -> scope -> call(scope, "flaky").exceptionally(ignored -> "partial");
-      case "unawaited" -> scope -> call(scope, "slow").completeOnTimeout("partial", 5, TimeUnit.MILLISECONDS);
+      case "failed" -> scope -> List.<String>of().get(0);
+      case "partial" -> scope -> orPartial(send(scope, "flaky"));
+      case "unawaited" -> scope -> goOnWithout(scope, "slow", 5);
+      case "impatient" -> scope -> goOnWithout(scope, "wide", 100);
       case "refused" -> scope -> call(scope, "narrow");
       case "first" -> this::first;
-      case "second" -> scope -> call(scope, "model").thenApply(score -> began + score);
+      case "second" -> this::second;
       default -> scope -> call(scope, "model");
     };
   }
 
-  private CompletionStage<String> first(Scope scope) {
+  private String post(Scope scope) {
+    HttpRequest.Builder request = HttpRequest.newBuilder().POST(HttpRequest.BodyPublishers.ofString(user));
+    return text(scope.http("web", "/a%2Fb?c=d", request).join().body());
+  }
+
+  private String goOnWithout(Scope scope, String stage, long millis) throws InterruptedException {
+    send(scope, stage);
+    Thread.sleep(millis);
+    return "partial";
+  }
+
+  private String first(Scope scope) {
     began = "after ";
     return call(scope, "booked");
   }
 
-  private CompletionStage<String> deep(Scope scope) {
+  private String second(Scope scope) {
+    String score = call(scope, "model");
+    return began + score;
+  }
+
+  private String deep(Scope scope) {
     scope.read("features", () -> new CompletableFuture<>().completeOnTimeout(0, 1, TimeUnit.MILLISECONDS)).join();
-    scope.local("here", Executors.callable(scope::pause)).join();
+    scope.local("here", Executors.callable(scope::pause));
     return call(scope, "model");
   }
 
-  private CompletionStage<String> feed(Scope scope) {
-    List<CompletableFuture<String>> calls = Stream.generate(() -> call(scope, "patchy")).limit(24).toList();
-    Stream<String> scores = calls.stream().map(call -> call.exceptionally(ignored -> "").join());
-    return CompletableFuture.completedFuture(scores.distinct().collect(Collectors.joining("+")));
+  private String feed(Scope scope) {
+    List<Step<byte[]>> calls = Stream.generate(() -> send(scope, "patchy")).limit(24).toList();
+    return calls.stream().map(Conformance::orPartial).distinct().collect(Collectors.joining("+"));
   }
 }
