@@ -1,9 +1,13 @@
 package proxy
 
 import (
+	"errors"
+	"net"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"github.com/lanternfeed/ebb/internal/base/wait"
 )
@@ -22,7 +26,7 @@ func (m *mark) leave() {
 	if m.file != "" || m.p.cfg.Marks == "" {
 		return
 	}
-	s, err := socketsOf(m.p.addr)
+	s, err := m.p.sockets()
 	if len(s.listeners) > 0 {
 		var f *os.File
 		if f, err = os.CreateTemp(m.p.cfg.Marks, markPrefix+s.listeners[0]+"-"); err == nil {
@@ -39,6 +43,25 @@ func (m *mark) remove() {
 	if m.file != "" && m.p.open.Err() == nil {
 		_ = os.Remove(m.file)
 	}
+}
+
+// sockets names a backend whose sockets the kernel does not show by its address. Only a refused connection shows that such a one has ended.
+func (p *Proxy) sockets() (sockets, error) {
+	s, err := socketsOf(p.addr)
+	if err != nil || len(s.listeners) > 0 {
+		return s, err
+	}
+	s.listeners = []string{url.QueryEscape(p.addr)}
+	conn, err := (&net.Dialer{Timeout: probeEvery}).DialContext(p.open, "tcp", p.addr)
+	if err == nil {
+		_ = conn.Close()
+	} else if errors.Is(err, syscall.ECONNREFUSED) {
+		for _, mark := range p.marksOf(s) {
+			_ = os.Remove(mark)
+		}
+		s.listeners = nil
+	}
+	return s, nil
 }
 
 // marksOf lists the marks that stand for calls in this run of the backend.
@@ -59,7 +82,7 @@ func (p *Proxy) inherit() {
 	if !p.isShared() {
 		return
 	}
-	s, err := socketsOf(p.addr)
+	s, err := p.sockets()
 	if err != nil {
 		p.cfg.Gate.Logger.Warn("calls that an earlier proxy left in the backend cannot be seen", "error", err)
 	}
@@ -77,7 +100,7 @@ func (p *Proxy) inherit() {
 	go func() {
 		defer p.inherited.Store(false)
 		for len(releases) > 0 && wait.Sleep(p.open, 4*probeEvery) {
-			s, err := socketsOf(p.addr)
+			s, err := p.sockets()
 			if err != nil {
 				continue
 			}

@@ -6,6 +6,8 @@ import (
 	"log/slog"
 	"net"
 	"net/http/httptrace"
+	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -22,6 +24,10 @@ type restart struct {
 
 // restartWithACall has the first proxy end as if it were killed, once it has marked the call, unless timeout is an hour.
 func restartWithACall(t *testing.T, timeout time.Duration, backendCloses bool) restart {
+	return restartOn(t, "127.0.0.1", timeout, backendCloses)
+}
+
+func restartOn(t *testing.T, host string, timeout time.Duration, backendCloses bool) restart {
 	backend, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -30,8 +36,8 @@ func restartWithACall(t *testing.T, timeout time.Duration, backendCloses bool) r
 	marks := t.TempDir()
 	start := func() *Proxy {
 		p, err := New(Config{
-			Gate:    gate.Config{Pool: "model", Slots: 4, KeepFree: 2, Logger: slog.New(slog.DiscardHandler)},
-			Backend: "http://" + backend.Addr().String(), Warmup: Warmup{Target: "/", Count: 1}, Timeout: timeout, Marks: marks,
+			Gate:    gate.Config{Pool: "model", Slots: 4, KeepFree: 2, Logger: slog.New(slog.DiscardHandler), Transport: transport.Config{Insecure: true}},
+			Backend: "http://" + strings.Replace(backend.Addr().String(), "127.0.0.1", host, 1), Warmup: Warmup{Target: "/", Count: 1}, Timeout: timeout, Marks: marks,
 		})
 		if err != nil {
 			t.Fatal(err)
@@ -52,7 +58,7 @@ func restartWithACall(t *testing.T, timeout time.Duration, backendCloses bool) r
 	t.Cleanup(func() { _ = call.Close() })
 	_, err = call.Read(make([]byte, 1))
 	if timeout < time.Hour {
-		eventually(t, "the mark", func() bool { return len(first.marksOf(socketsAt(t, first.addr))) == 1 })
+		eventually(t, "the mark", func() bool { left, _ := os.ReadDir(marks); return len(left) == 1 })
 	}
 	for _ = first.Close(); err == nil; {
 		_, err = call.Read(make([]byte, 1<<10))
@@ -124,6 +130,20 @@ func TestAHungCallWhoseBackendHangsUpKeepsItsSlotAcrossARestart(t *testing.T) {
 	}
 	_ = p.backend.Close()
 	eventually(t, "the slot", func() bool { return p.room() == 2 })
+}
+
+// In capitals, the name is not known to be on loopback, so the kernel is not asked about it.
+func TestAHungCallOnAnotherHostKeepsItsSlotUntilThatBackendEnds(t *testing.T) {
+	t.Parallel()
+	p := restartOn(t, "LOCALHOST", time.Second, true)
+	if p.room() != 1 {
+		t.Errorf("there is room for %d", p.room())
+	}
+	_ = p.backend.Close()
+	eventually(t, "the slot", func() bool { return p.room() == 2 })
+	if left, _ := os.ReadDir(p.cfg.Marks); len(left) > 0 {
+		t.Errorf("%v would count against the next backend", left)
+	}
 }
 
 func TestAnInheritedHungCallCountsAgainstAStopUntilItEnds(t *testing.T) {
