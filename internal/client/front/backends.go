@@ -70,13 +70,14 @@ func (b *backends) wouldHaveKept(answered time.Time) bool {
 func (b *backends) noteClose() { b.lastClose.Store(new(time.Now())) }
 
 // mayTimeOut reports whether the backend may be closing the connection for being idle, where it would not yet be closing one
-// that has been idle as long as the caller's. That is shorter after a hold. A timeout that is not stated is taken to be whole seconds.
+// that has been idle as long as the caller's. That is shorter after a hold. A timeout that is not stated may be anything from a second up, and is most likely whole seconds.
 func (c *backendConn) mayTimeOut(now, callerIdleSince time.Time) bool {
 	stated, idle := uint32(math.MaxUint32), now.Sub(c.used)
 	if _, timeout, ok := strings.Cut(strings.ToLower(c.answer.header.Get("Keep-Alive")), "timeout="); ok {
 		_, _ = fmt.Sscanf(timeout, "%d", &stated)
 	}
-	return idle+safeIdle >= time.Duration(stated)*time.Second || (idle+idleSlack).Truncate(time.Second) > max(now.Sub(callerIdleSince), 0)
+	seconds, held := (idle + idleSlack).Truncate(time.Second), callerIdleSince.Sub(c.used) > settleTime
+	return idle+safeIdle >= time.Duration(stated)*time.Second || seconds > 0 && (held || seconds > now.Sub(callerIdleSince))
 }
 
 // dial gives up once it has stalled and caller has ended, which it does when the request's caller closes its connection.

@@ -87,7 +87,7 @@ func TestAHoldBringsNoRequestNearAnIdleTimeout(t *testing.T) {
 	for _, c := range []struct {
 		held, callerIdle time.Duration
 		avoided          bool
-	}{{40 * ms, ms, false}, {40 * ms, 4500 * ms, false}, {40 * ms, 4955 * ms, true}, {40 * ms, 4990 * ms, true}, {0, 5001 * ms, false}, {time.Second, 0, true}} {
+	}{{40 * ms, ms, false}, {40 * ms, 900 * ms, false}, {0, 4500 * ms, false}, {40 * ms, 4500 * ms, true}, {40 * ms, 4955 * ms, true}, {40 * ms, 4990 * ms, true}, {0, 5001 * ms, false}, {time.Second, 0, true}} {
 		conn := backendConn{answer: new(http1Message), used: now.Add(-c.held - c.callerIdle)}
 		if conn.mayTimeOut(now, now.Add(-c.callerIdle)) != c.avoided {
 			t.Errorf("want %+v", c)

@@ -2,6 +2,7 @@ package front
 
 import (
 	"bufio"
+	"context"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -173,5 +174,61 @@ func TestNeitherSideOfALoanHasBeenIdleForASecond(t *testing.T) {
 		if lent := x.fits(conn); lent != (idle.caller == idle.backend) {
 			t.Errorf("when idle for %+v, lent is %v", idle, lent)
 		}
+	}
+}
+
+// The backend's timer fires just as a request arrives. The caller's own pause is shorter, so directly it would be served.
+func TestAHoldFailsNoRequestAtATimeoutThatIsNotWholeSeconds(t *testing.T) {
+	t.Parallel()
+	const timeout, hold = 1200 * time.Millisecond, 100 * time.Millisecond
+	pool, open := gated()
+	_, addr := startFront(t, serveTCP(t, func(server *net.TCPConn) {
+		defer server.Close()
+		for in, used := bufio.NewReader(server), time.Now(); ; used = time.Now() {
+			if _, err := http.ReadRequest(in); err != nil || time.Since(used) > timeout {
+				return
+			}
+			_, _ = io.WriteString(server, lightAnswer)
+			time.AfterFunc(hold, open)
+		}
+	}), holding(t, time.Hour, pool))
+	w := caller(t, addr)
+	w.send(emptyPost).wantKept(t, "heavy:")
+	time.Sleep(timeout - hold/2)
+	w.send(emptyPost).wantKept(t, "heavy:")
+}
+
+// The front cannot see such a reload, so its callers must fare as direct ones do if it comes a moment sooner.
+func TestAReloadBetweenADialAndItsAcceptCountsAsOneBeforeTheDial(t *testing.T) {
+	twoReloads := func(reach func(b *reloading, addr string) string) (fates [2]fate) {
+		b := &reloading{used: map[net.Conn]bool{}, runs: map[string]int{}}
+		addr, client := reach(b, serveTCP(t, b.serve)), new(http.Transport)
+		defer client.CloseIdleConnections()
+		for i := range fates {
+			resp, err := client.RoundTrip(must(http.NewRequest(http.MethodPost, fmt.Sprintf("http://%s/predict?%d", addr, i), strings.NewReader("x"))))
+			if err == nil {
+				_, err = io.Copy(io.Discard, resp.Body)
+				resp.Body.Close()
+			}
+			b.mu.Lock()
+			fates[i], b.cross = fate{err != nil, b.runs[fmt.Sprint(i)]}, true
+			b.mu.Unlock()
+		}
+		return fates
+	}
+	direct := twoReloads(func(b *reloading, addr string) string { b.reload(); return addr })
+	through := twoReloads(func(b *reloading, backend string) string {
+		_, addr := startFront(t, backend, holding(t, time.Hour, heavy), func(f *Front) {
+			f.backends.connect = func(ctx context.Context, network, addr string) (net.Conn, error) {
+				b.mu.Lock()
+				defer b.mu.Unlock()
+				defer b.reload()
+				return new(net.Dialer).DialContext(ctx, network, addr)
+			}
+		})
+		return addr
+	})
+	if want := [2]fate{{false, 1}, {true, 1}}; direct != want || through != want {
+		t.Errorf("%+v, and directly %+v", through, direct)
 	}
 }
