@@ -149,6 +149,10 @@ func goPlans(user string) ebb.Plans[string] {
 			time.Sleep(100 * time.Millisecond)
 			return "partial", nil
 		},
+		"halfway": func(ctx context.Context) (string, error) {
+			answer, _ := call(ctx, "", "model")
+			return call(ctx, answer, "slow")
+		},
 		"first": func(ctx context.Context) (string, error) { began.Add(1); return call(ctx, "", "booked") },
 		"second": func(ctx context.Context) (string, error) {
 			answer, err := call(ctx, "", "model")

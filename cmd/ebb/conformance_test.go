@@ -32,7 +32,7 @@ const suiteCutoff, suiteGrace = 300 * time.Millisecond, 300 * time.Millisecond
 var scripts = map[string]struct{ reason, value string }{
 	"grpc": {"enhanced", "model:U"}, "http": {"enhanced", "/a%2Fb?c=d:U"}, "deep": {"enhanced", "model:U"},
 	"split": {"enhanced", "0wide:U+1wide:U"}, "shards": {"enhanced", "aindexa:U+bindexb:U"}, "first,second": {"enhanced", "after model:U"},
-	"late": {"late", ""}, "failed": {"failed", ""}, "partial": {"failed", ""}, "unawaited": {"failed", ""}, "impatient": {"failed", ""},
+	"late": {"late", ""}, "halfway": {"late", ""}, "failed": {"failed", ""}, "partial": {"failed", ""}, "unawaited": {"failed", ""}, "impatient": {"failed", ""},
 	"refused": {"refused", "narrow:U"}, "broken": {"error", ""}, "feed": {"enhanced", "patchy:U"},
 }
 
@@ -44,7 +44,7 @@ func suiteConfig() string {
 	config += "plans:\n  shards: {mode: live, stages: [{name: index, pool: index, cost: 1ms, fan_out: all}]}\n"
 	for plan, uses := range map[string]string{
 		"grpc": "model: 1ms", "broken": "model: 1ms", "failed": "model: 1ms", "second": "model: 1ms", "http": "web: 1ms", "feed": "patchy: 24ms", "split": "wide: 20ms",
-		"deep": "features: 1ms, here: 1ms, model: 1ms", "late": "slow: 1ms", "unawaited": "slow: 1ms", "impatient": "wide: 10ms", "partial": "flaky: 1ms", "refused": "narrow: 120ms", "first": "booked: 120ms",
+		"deep": "features: 1ms, here: 1ms, model: 1ms", "late": "slow: 1ms", "halfway": "model: 1ms, slow: 1ms", "unawaited": "slow: 1ms", "impatient": "wide: 10ms", "partial": "flaky: 1ms", "refused": "narrow: 120ms", "first": "booked: 120ms",
 	} {
 		config += fmt.Sprintf("  %s: {mode: live, uses: {%s}}\n", plan, uses)
 	}
@@ -219,7 +219,7 @@ func TestEveryClientConforms(t *testing.T) {
 		for script, want := range scripts {
 			all.Go(func() {
 				s.await(client, script, func(got driven) bool {
-					return got.reason == want.reason && (got.label != "enhanced" || got.value == want.value)
+					return got.reason == want.reason && (got.label != "enhanced" || got.value == want.value) && (script != "halfway" || got.why.Hosts != "")
 				})
 			})
 		}

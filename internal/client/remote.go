@@ -2,8 +2,10 @@ package client
 
 import (
 	"context"
+	"strings"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/client/choose"
 )
 
@@ -99,6 +101,13 @@ func (c *Client) signAhead(d *choose.Decision, user string, ending choose.Reason
 		return ""
 	}
 	return c.sign(d, user, ending)
+}
+
+// TrailOf returns the Queued and Hosts of the context's plan, as they stand.
+func TrailOf(ctx context.Context) (e Explanation) {
+	a := scopeOf(ctx).attempt
+	a.step(func(mono.Time) { e.Queued, e.Hosts = a.trail.queued, strings.Join(a.trail.hosts, ",") })
+	return e
 }
 
 // ShardOf returns which of a FanOut's parts the context is for, and how many there are.

@@ -92,6 +92,7 @@ def with_threads(client, script, user):
         "impatient": impatient,
         "refused": lambda: call("narrow"),
         "first": lambda: began.append("after ") or call("booked"),
+        "halfway": lambda: call("model") + call("slow"),
         "second": lambda: (lambda answer: "".join(began) + answer)(call("model")),
     }
     return client.do(request_for(script, user), baseline, {name: plans[name] for name in script.split(",")})
@@ -140,6 +141,9 @@ async def with_asyncio(client, script, user):
         await asyncio.sleep(0.1)
         return "partial"
 
+    async def halfway():
+        return await call("model") + await call("slow")
+
     async def second():
         answer = await call("model")
         return "".join(began) + answer
@@ -160,6 +164,7 @@ async def with_asyncio(client, script, user):
         "impatient": impatient,
         "refused": lambda: call("narrow"),
         "first": lambda: began.append("after ") or call("booked"),
+        "halfway": halfway,
         "second": second,
     }
     return await client.do(request_for(script, user), baseline, {name: plans[name] for name in script.split(",")})

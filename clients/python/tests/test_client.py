@@ -48,7 +48,8 @@ def test_a_frozen_agent_holds_no_reply_past_its_limit_and_the_plan_stops(agent, 
             ebb.pause()
 
     began, result = time.monotonic(), meanwhile(do, client, endless)
-    agent.start_plan(**limit)
+    agent.send(_wire.TRAIL, agent.start_plan(**limit), 5, "a,b")
+    assert result.result().explanation[-2:] == (5e-9, ("a", "b"))
     assert result.result() == ebb.Result("base", "late", "heavy", "held token")
     assert 0.3 <= time.monotonic() - began < PATIENCE / 2
     _, f = agent.expect(_wire.RETURN)

@@ -30,6 +30,7 @@ const (
 	resultFrame
 	partFrame
 	replyFrame
+	trailFrame
 )
 
 // maxFrame leaves room for a call that is too large, so that it fails its plan and not the session.

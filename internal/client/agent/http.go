@@ -36,6 +36,7 @@ func (a *Agent) serveCall(w http.ResponseWriter, r *http.Request) {
 		},
 		ModifyResponse: func(*http.Response) error {
 			d.answered.Store(true)
+			sc.tellTrail()
 			return nil
 		},
 		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, err error) {

@@ -119,6 +119,7 @@ func (r *request) serve() {
 func (r *request) runPlan(ctx context.Context, name string) (_ struct{}, err error) {
 	run := r.cpu.run(&r.visit, name)
 	defer func() { r.cpu.returned(run, err == nil) }()
+	ctx = context.WithValue(ctx, trailKey{}, &trail{request: r.id})
 	return r.runScope(ctx, run, returnWithin, func(scope int64) frame { return newFrame(runFrame, r.id).int(scope).text(name) })
 }
 

@@ -154,6 +154,7 @@ func (s *session) call(id int64, in *reader) {
 		var reply []byte
 		ctx := metadata.AppendToOutgoingContext(sc.ctx, pairs...)
 		err := ebb.Stage(ctx, stage).Invoke(ctx, method, &message, &reply, grpc.ForceCodec(lanewire.RawCodec("proto")))
+		sc.tellTrail()
 		s.answer(id, err, reply)
 	}()
 }

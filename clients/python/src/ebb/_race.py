@@ -75,8 +75,8 @@ class Race(Generic[T, P]):
         number = self._word.number + 1
         if kind == _wire.RESULT:
             reason, plan, error, token = fields.text(), fields.text(), fields.text(), fields.text()
-            cutoff, queued, chance, hosts = fields.seconds(), fields.seconds(), fields.number(), fields.text()
-            why = cutoff, chance, queued, tuple(hosts.split(",")) if hosts else ()
+            cutoff, queued, chance, hosts = fields.seconds(), fields.seconds(), fields.number(), _hosts(fields)
+            why = cutoff, chance, queued, hosts
             self._word = _Word(number, reason, plan, error, token, 0.0, 0.0, why, fields.text())
         elif kind == _wire.HOLD:
             cutoff, max_wait, plan, token = fields.seconds(), fields.seconds(), fields.text(), fields.text()
@@ -84,6 +84,8 @@ class Race(Generic[T, P]):
         else:
             if kind == _wire.RUN:
                 self._start_plan(fields.integer(), fields.text())
+            elif kind == _wire.TRAIL:
+                self._word = self._word._replace(why=(*self._word.why[:2], fields.seconds(), _hosts(fields)))
             return
         self.lose()
 
@@ -175,6 +177,10 @@ class Race(Generic[T, P]):
             session.flush()
         if self._run is not None and served != _wire.SERVED_PLAN:
             self._run.cancel()
+
+
+def _hosts(fields: _wire.Fields) -> tuple[str, ...]:
+    return tuple(hosts.split(",")) if (hosts := fields.text()) else ()
 
 
 _complaints: set[type[BaseException]] = set()

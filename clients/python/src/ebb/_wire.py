@@ -11,7 +11,7 @@ from urllib.parse import urlsplit
 from ._types import Request
 
 BEGIN, DONE, END, CALL, SPLIT, WORK, WORKED, RETURN, LOAD, SPENT = range(1, 11)
-HOLD, RUN, RESULT, PART, REPLY = range(65, 70)
+HOLD, RUN, RESULT, PART, REPLY, TRAIL = range(65, 71)
 SERVED_BASELINE, SERVED_PLAN, BASELINE_FAILED = range(3)
 STORE_READ, LOCAL_STAGE = range(2)
 _NUMBER, _CATEGORY = range(2)

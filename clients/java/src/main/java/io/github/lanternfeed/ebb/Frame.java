@@ -25,6 +25,7 @@ final class Frame {
   static final int RESULT = 67;
   static final int PART = 68;
   static final int REPLY = 69;
+  static final int TRAIL = 70;
 
   static final int MAX_SIZE = 32 << 20;
   private static final int HEADER = 5;

@@ -109,6 +109,7 @@ final class Race<T> implements Session.Listener {
       case Frame.HOLD -> hold(frame);
       case Frame.RUN -> startPlan(frame.integer(), frame.text());
       case Frame.RESULT -> settle(frame);
+      case Frame.TRAIL -> noteTrail(frame);
       default -> { }
     }
     replyIfDue();
@@ -124,11 +125,18 @@ final class Race<T> implements Session.Listener {
     cancelPlan();
     words++;
     reason = "late";
+    queued = 0;
+    hosts = "";
     cutoff = frame.integer();
     maxWait = frame.integer();
     plan = frame.text();
     token = frame.text();
     chance = frame.number();
+  }
+
+  private synchronized void noteTrail(Fields frame) {
+    queued = frame.integer();
+    hosts = frame.text();
   }
 
   private synchronized void settle(Fields frame) {

@@ -149,6 +149,13 @@ final class ClientTest {
     checkReply(held(Duration.ofHours(1), Duration.ofMillis(10)), "base", "late", "held");
   }
 
+  void testALateResultNamesTheHostsThatHadAnswered() throws Exception {
+    CompletableFuture<Result<String>> reply = held(Duration.ofSeconds(1), Duration.ZERO);
+    send(new Frame(Frame.TRAIL, request).integer(5).text("a,b"));
+    Explanation why = await(reply).explanation();
+    check(List.of(why.queued().toNanos(), why.hosts()), List.of(5L, List.of("a", "b")));
+  }
+
   void testAFrozenAgentHoldsNoHttpCallPastItsPlansEnd() throws Exception {
     CompletableFuture<Throwable> failure = new CompletableFuture<>();
     begin(scope -> {

@@ -102,6 +102,7 @@ final class Conformance {
       case "deep" -> this::deep;
       case "feed" -> this::feed;
       case "late" -> scope -> call(scope, "slow");
+      case "halfway" -> scope -> call(scope, "model") + call(scope, "slow");
       case "failed" -> scope -> List.<String>of().get(0);
       case "partial" -> scope -> orPartial(send(scope, "flaky"));
       case "unawaited" -> scope -> goOnWithout(scope, "slow", 5);
