@@ -88,6 +88,7 @@ One file for each design decision: the problem, what was tried, and what failed.
 - [A request takes a used connection only if it would directly](front-borrows-only-at-the-callers-risk.md)
 - [The front reads HTTP/1 itself, and repeats no request](front-repeats-nothing.md)
 - [The Java client](java-client.md)
+- [A plan must take the result of every step](a-plan-takes-every-step.md)
 
 ## Replication and the ledger
 

@@ -31,8 +31,11 @@ Any other request dials, and its new connection replaces an idle one, so the bac
 
 ## What remains
 
-- The rule needs the backend to close idle connections all together, right behind an answer, or after a timeout that is stated or is whole seconds.
+- The rule needs the backend to close idle connections all together, right behind an answer, or after a timeout that is stated or is at least a second.
+  At first an unstated timeout had to be whole seconds, and a hold could carry a request past one of 1.2 s (`TestAHoldFailsNoRequestAtATimeoutThatIsNotWholeSeconds`). Now a connection that a hold has aged is used only in its first second, which costs one dial after such a pause.
+  Some least timeout must be assumed. For any age at which the front would reuse a connection after a hold, a backend can have just that timeout, and nothing shows it before the first failure. To reuse none is to dial for nearly every request, which broke p99.
 - If a reload falls between a dial and its accept, and the front has no other connection, it goes unseen. A second reload within a second could then fail a request that would have dialled. The comparison's first backend made every crossing reload fall there, and 5 of its 600 requests differed. It now ends a new connection after one answer, as a graceful reload does.
+  No design sees that first reload, since the front gets the same bytes as if there had been none. Its callers fare just as direct ones do when the reload comes a moment sooner (`TestAReloadBetweenADialAndItsAcceptCountsAsOneBeforeTheDial`).
 - A backend that closes behind every answer without saying so fails a direct caller's second request, and can fail a later one through the front. The old text of `TestABackendsCloseDuringAHoldFailsNoRequest` passed only because of the second try. `TestACloseRightBehindEachAnswerFailsNoMoreThanDirectly` has its timing, and the direct caller.
 
 The cost is a dial for each new caller's connection, as directly, and one for a caller that has lost its own backend connection and then paused for a second.

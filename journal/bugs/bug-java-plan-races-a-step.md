@@ -8,3 +8,5 @@
 
 **What is left.** A timeout on a future that began elsewhere, as with `supplyAsync(...).thenCompose(...)`, does nothing to the step that waiting does not do. The same holds for `asyncio.wait` in Python.
 Failing a plan whose `isDone` returns false was built and removed, since code that goes on to wait may ask that first.
+
+**Since then,** [one rule](../a-plan-takes-every-step.md) has replaced these detections and their test.

@@ -15,7 +15,10 @@ Its name has the inode of the backend's listening socket, so it stops counting w
 **A third fix,** for a proxy that is killed before `--timeout`. A call is marked as soon as it is overdue: past twice the slowest recent call, and a hundredth of `--timeout` (300 ms).
 So a kill forgets the calls of its last 300 ms or so, and not of its last 30 s. A call that was only slow at the kill, and ends unseen, costs its slot until the backend is restarted.
 
-**Left open:** A backend on another host, and systems other than Linux, where nothing shows a restart of the backend. A backend that closes its sockets, if the proxy is killed before the call is overdue:
+**A fourth fix,** for a backend whose sockets the kernel does not show, as on another host. Its marks are named by its address, and count until it refuses a connection. A restart that no proxy sees costs those slots until the files are removed, which is the safe side.
+`TestAHungCallOnAnotherHostKeepsItsSlotUntilThatBackendEnds` covers it.
+
+**Left open:** A backend that closes its sockets, if the proxy is killed before the call is overdue:
 to note every call would cost a slot for good at each kill of a healthy proxy. The docs say to restart the backend too.
 
 | Idea | Why not |
@@ -36,4 +39,4 @@ Take two runs in which the proxy is killed with a call in a backend that closes 
 The next proxy finds the same notes, the same sockets and the same passing probes in both. Only a load on every worker would tell them apart, and that takes the workers that are kept for baseline.
 
 So any design treats the two alike. Either it frees the slot in both, as now, or it keeps it in both until the backend is restarted. The second is safe for baseline. But a busy proxy always has calls in hand, so each kill of a healthy one would end
-that replica's extra work for good, and `ebb stop --wait` could never be confirmed. The first does harm only if the kill falls in the first 300 ms of a hang. For a backend on another host, nothing even shows the restart that would free the slots.
+that replica's extra work for good, and `ebb stop --wait` could never be confirmed. The first does harm only if the kill falls in the first 300 ms of a hang.

@@ -226,7 +226,7 @@ func TestAProxyThatLeavesFirstLearnsWhetherItsCallsHang(t *testing.T) {
 	}
 }
 
-// This test is expected to fail. It shows a limit that docs/proxy.md states, and is skipped while that stands.
+// This test is expected to fail. It shows a limit that docs/guarantees.md states, and is skipped while that stands.
 func TestACallThatHangsJustBeforeItsProxyIsKilledKeepsItsSlot(t *testing.T) {
 	if p := restartWithACall(t, time.Hour, true); p.room() == 2 {
 		t.Skip("expected to fail: nothing tells such a call from one that has since ended")
