@@ -54,3 +54,12 @@ The first three have [since been worked on](bugs/bug-guards-lost-with-the-govern
 | `pod-sees-whole-node` | `TestAPodReadsTheStolenTimeThatAVMWould`, `TestAPodIsSqueezedWhenAVMWouldBe` | As strict. *Read.* |
 | `yield-across-groups` | `TestAGateThatWasGivenNoCPULeavesItToANeighborInAnotherCgroup` | It needs root, so CI skips it. Its new twin, `TestAGateThatWasGivenNoCPULeavesItToANeighborInAnotherSession`, does not. The gate gives way after about 1.5 s, and then takes about 5%. |
 | `dispatcher-ignores-zone` | `TestACellsClientsAgreeOnADispatcherInItsZone` | Stricter, where zones are stated. *Read.* |
+
+## The clients and the front
+
+Nobody but their author has checked these.
+
+| Was | Is | Why |
+|---|---|---|
+| Java's `testAPlanThatStopsWaitingFailsEvenIfTheAnswerComesBeforeItsEnd` | `testAStepCanOnlyBeJoined`, `testAStepThatIsNotJoinedIsUnfinishedEvenIfItsAnswerCameInTime` | Its eight ways of giving up no longer compile. The other Java plans became blocking code, with the same checks. |
+| `TestAHoldBringsNoRequestNearAnIdleTimeout` reused a held connection after 4.5 s | It must not | That reuse was the bug. Two new rows keep the reuse after 0.9 s, and with no hold. |
