@@ -43,3 +43,23 @@ The coverage benchmark leaves a plan only a few milliseconds to spare. In a run 
 
 [The recommender](../examples/recommender) broke the latency promise when its baseline had no side call: p99 was 1.35 to 1.95 times its reference, 15 to 30 s after extra work began. Plans were being throttled by then in two of the runs.
 [The cause](bugs/bug-python-plans-share-the-interpreter.md) is that a plan's computing shares the event loop with baseline.
+
+## On quiet cores
+
+Eight later runs had the recommender with and without its side call, and both sizes of the coverage benchmark, side by side on separate cores of a 32-core VM. They were made before reads waited for turns, and before [plans had to take every step](a-plan-takes-every-step.md). The first two were warm-ups.
+
+| Run | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 |
+|---|---|---|---|---|---|---|---|---|
+| Seconds that the cores waited for their host | 0.6 | 0.7 | 0.4 | 0.5 | 21 | 644 | 299 | 410 |
+| With the side call, enhanced | 79% | 80% | A port was taken | 73% | 82% | 1% | 14% | 28% |
+| Its p99 over that with extra work off | 1.01 | 1.01 | | 1.12 | 1.00 | 0.11 | 0.63 | 0.99 |
+| Without it, enhanced | 0% | 6% | 6% | 6% | 5% | 29% | 5% | 25% |
+| Its p99 | 1.25 | 1.33 | 1.17 | 1.13 | 0.98 | 0.09 | 1.34 | 1.08 |
+| Coverage over Go's at 256 KiB, threads | 0.89 | 0.90 | 0.86 | 0.85 | 0.86 | 0.27 | 0.07 | 0.10 |
+| asyncio | 0.98 | 0.96 | 0.91 | 0.94 | 0.90 | 0.36 | 0.12 | 0.12 |
+| Java | 0.93 | 0.94 | 0.90 | 0.88 | 0.94 | 0.04 | 0.07 | 0.03 |
+
+From the last phase of run 5 on, the host was short of CPU, so those ratios of p99 mean nothing. That phase had 2.9 and 5.5.
+
+Without the side call, p99 rose even in a run that served almost no plan. Two things take the interpreter outside its ration: a trial in each 200 requests, and the thread that posts outcomes up to ten times a second, which is idle while extra work is stopped.
+An experiment to tell them apart was lost to an overloaded machine, so neither is proved.

@@ -100,6 +100,9 @@ The third row is a difference of two runs, less the second row. Leaving early ma
 - **Always joining a batch that is filling**, though another worker is idle, lost 0.04 in `real-models` and gained 0.03 where the fixed cost is large.
 - **Twice the wait in the dispatcher's queue**, and looking 12 or 40 parts down it, changed nothing.
 - **Holding the next batch at the gate where the server waits long to fill one** took `longwait` from 0.49 to 0.32, partly through an error in the model. With that mended, holding and not holding both give about 0.44.
+- **Planning for too few slots** did not close the gap in `longwait` either. In a later build, one pair each, it had 0.468 with slots for one batch, 0.569 for one and a half, and 0.575 for two. The loss is late plans: 7,400 against 1,400.
+  Announcing only the free slots as the next batch's size gave 0.453, or 0.485 if the dispatcher does not then take that batch for full. Announcing half the slots gave 0.206, and all but one 0.442.
+  Counting held calls as sent when the worker is free gave 0.469. Holding the batch too, with its size taken as a limit, cut late plans to 1,300, but refused as many more, for 0.465.
 - **Reading the server's wait from every batch** ran away on a real server, from 1 ms to 7. Batches are sent early by that wait, which then looks like evidence for it. Now only an idle worker shows it, and otherwise it shrinks until it matters.
 - **A replica could shut itself out for good.** One that was flooded as it started learned a huge cost, refused every job, and so never learned again.
 
