@@ -2,7 +2,7 @@ package peers
 
 // Settings has each entry's one setting, which it uses in every scenario. journal/peers.md has the search.
 var Settings = byName(
-	tuned(Gateway, func(s *Setting) { s.HopMs, s.Depth = 4, 3 }),
+	tuned(Gateway, func(s *Setting) { s.Wait, s.DeepPartMs, s.Depth = 0.96, 7, 3 }),
 	tuned("host-priority", nil),
 	tuned("failsafe-go", nil),
 	tuned("concurrency-limits", nil),
@@ -16,7 +16,7 @@ var Settings = byName(
 
 // tuned is what suits most peers, with one peer's changes.
 func tuned(name string, change func(*Setting)) Setting {
-	s := Setting{Name: name, Replicas: 0.85, Shards: 0.4, Serving: 0.15, Wait: 0.88, PartMs: 6, DeepPartMs: 14, AgeMs: 6, LeanMs: 15, HopMs: 5.5, Store: 0.2, SlowRead: 0.07, Fill: 0.75}
+	s := Setting{Name: name, Replicas: 0.85, Shards: 0.4, Serving: 0.15, Wait: 0.88, PartMs: 6, DeepPartMs: 14, AgeMs: 6, LeanMs: 15, HopMs: 4, Store: 0.2, SlowRead: 0.07, Fill: 0.75}
 	if change != nil {
 		change(&s)
 	}
