@@ -62,4 +62,4 @@ Eight later runs had the recommender with and without its side call, and both si
 From the last phase of run 5 on, the host was short of CPU, so those ratios of p99 mean nothing. That phase had 2.9 and 5.5.
 
 Without the side call, p99 rose even in a run that served almost no plan. Two things take the interpreter outside its ration: a trial in each 200 requests, and the thread that posts outcomes up to ten times a second, which is idle while extra work is stopped.
-An experiment to tell them apart was lost to an overloaded machine, so neither is proved.
+Switching each by itself on two busy cores proved neither: the p99 of CPU time during a request ranged from 5.1 to 11.7 ms, and was highest with both off.
