@@ -1,6 +1,7 @@
 package governor
 
 import (
+	"math"
 	"slices"
 )
 
@@ -161,6 +162,7 @@ func (s *Scope) judge(g *signal) {
 	}
 	for _, w := range v.guilty {
 		w.cause, w.evidence, w.treated, w.heldOut = g, g.describe(p.peak), sample{}, sample{}
+		w.mild = g.kind == starvation || g.kind == latency && p.peak.mean()-g.usual.mean() < math.Ln2 && (w.mild || w.strikes == 0)
 		if g.kind == starvation && p.peak.mean() <= squeezeLoss/2 {
 			w.suspend(ramp, shows)
 		} else {

@@ -138,7 +138,7 @@ func (r *response) drift() {
 // relativeLoad returns the logarithm of a reading's load over the one that base is for. Far from that,
 // base is learned afresh: queues are not linear, and the change may be one of clients and not of requests.
 func (r *response) relativeLoad() float64 {
-	if r.requests.rate() == 0 {
+	if r.requests.rate() == 0 || r.requests.count < r.times.count { // Part of a reading has only some clients, whose loads differ.
 		return 0
 	}
 	change := math.Log(r.requests.rate() / r.load)
@@ -280,7 +280,15 @@ func (r *response) pace() float64 {
 	if hint > plainHint {
 		return min(least, 0)
 	}
-	return min(max(2*(1-hint), least), 1)
+	return min(max(2*(1-hint), least), r.mostPace())
+}
+
+// mostPace has plans take firstClimb to regain the growth that they were convicted for, so that real harm returns gently.
+func (r *response) mostPace() float64 {
+	if r.served == 0 {
+		return 1
+	}
+	return min(max(r.mix((*dose).growth)[perWork]/(growthShare*firstClimb.Seconds()), idlePace), 1)
 }
 
 // leastHint is the least slowdown of some times that is worth slowing growth for. The fuller

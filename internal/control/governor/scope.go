@@ -140,18 +140,18 @@ func (s *Scope) signals() iter.Seq2[*endpoint, *signal] {
 	}
 }
 
-// raise moves every limit. Plans that were cut for the same trouble first grow back together, so that a wrong
-// cut is soon over. After a relapse they grow one at a time, so that the next names its cause.
+// raise moves every limit. Plans that were cut for the same trouble grow one at a time, so that a relapse
+// names its cause. After a first cut for mild trouble they grow together, so that a wrong one is soon over.
 func (s *Scope) raise(elapsed time.Duration, seconds float64) {
 	for _, w := range s.works {
 		hasTurn := func(other *work) bool {
-			return other != w && other.cause == w.cause && other.state == growing && other.rising() && max(w.strikes, other.strikes) > 1
+			return other != w && other.cause == w.cause && other.state == growing && other.rising() && (!w.mild || max(w.strikes, other.strikes) > 1)
 		}
 		switch {
 		case w.state != free && w.cause != nil && w.cause.unheard: // Nothing would show a relapse.
 		case w.state == growing && !w.rising() && slices.ContainsFunc(s.works, hasTurn):
 			w.wait()
-		case w.state == growing && w.rising() && w.probes == 0 && w.slowsAgain():
+		case w.state == growing && w.rising() && w.probes == 0 && w.slowsAgain() && (!w.mild || w.clearlySlower()):
 			w.backOff()
 		default:
 			w.advance(elapsed, w.wanted(seconds), ratio(w.at.requests.rate(), w.load))

@@ -28,6 +28,8 @@ type work struct {
 	cause    *signal
 	evidence string
 	load     float64
+	// mild says that the trouble neither failed baseline nor doubled its time. Chance can do that much, and a relapse costs little.
+	mild bool
 	// rose says that the plan had just grown when its latest probe began.
 	rose bool
 }
@@ -69,8 +71,13 @@ func (w *work) grew() bool {
 // slowsAgain reports whether baseline is a little slower than it was while the plan rested.
 func (w *work) slowsAgain() bool {
 	now := w.at.latest
-	slower := now.mean() - w.rested.mean()
-	return slower-swell(now, w.rested) > leastHint(now, queueAt(typicalBusy)) && slower > relapseSigmas*w.at.signals[latency].noise(now, w.rested)
+	return now.mean()-w.rested.mean()-swell(now, w.rested) > leastHint(now, queueAt(typicalBusy))
+}
+
+// clearlySlower reports whether that is beyond the endpoint's own noise.
+func (w *work) clearlySlower() bool {
+	now := w.at.latest
+	return now.mean()-w.rested.mean() > relapseSigmas*w.at.signals[latency].noise(now, w.rested)
 }
 
 // suffers reports whether clearly more of the plan's attempts are late or fail, as they do if it waits for something that it has filled.
