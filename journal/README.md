@@ -7,6 +7,7 @@ One file for each design decision: the problem, what was tried, and what failed.
 
 - [One governor in place of five guards](one-governor.md)
 - [Judging growth by regression](safe-start-by-regression.md)
+- [Fewer wrong convictions, and cheaper ones](wrong-convictions.md)
 - [Three gains in the cutoff](cutoff-gains.md)
 - [The last windows of a zone that dies](latency-of-a-zone-that-dies.md)
 - [One limiter, and which restraints are needed](one-limiter.md)

@@ -1,0 +1,63 @@
+# Fewer wrong convictions, and cheaper ones
+
+## The problem
+
+Healthy starts were sometimes held near zero, and trouble that flickers by itself cut cells for minutes. Traces showed several causes, where I had expected one.
+
+- The first readings of a start are the reference for all others. Their noise was set from an average load that still included idle time, so they were trusted twice too far.
+- A verdict on growth lasted until its evidence faded, and a held plan brings no new evidence.
+- After a cut, any hint of 5% sent a plan back to rest. A busy cell wanders that much by itself.
+- A probe could acquit although the slowdown had wholly gone, because reports that came in a lump looked like more requests.
+
+## Starts
+
+Busy and healthy starts are as in [the earlier entry](safe-start-by-regression.md). Its measure, *low*, also counts a finished start that meets one probe of 2 s. I added *held* after seeing that: it counts starts that never reach 0.8.
+`go test ./lab/sim -run xx -bench HealthyStarts -benchtime 600x` reports both, on the first row's seeds. The busy seeds are the same in every row, so the last is flattered by my choices.
+
+| Rules | Busy, of 200 (worst) | Healthy |
+|---|---|---|
+| Before | 10 (2.56) | 6 low and 4 held of 600 |
+| Only: no work at all under a verdict (dropped) | 10 (2.56) | |
+| Only: a draining queue is not drift, and a plain slowdown stops growth | 9 (1.43) | |
+| That, with honest noise for the first readings | 10 (1.51) | 1 low of 500 |
+| Only: trouble that has gone never acquits | 10 (2.56) | |
+| That, with a lower bar when cells agree | 7 (1.30) | |
+| All of those that were kept, and a term of 20 s | 9 (1.42) | 3 low and 1 held of 600 new |
+| No load from part of a reading | 8 (1.42) | 12 low and 1 held of 800 new |
+| A slow retry after the term (final) | 5 (1.42) | 6 low and 1 held of 600 new |
+| Ebb attached, with no extra work at all | 5 (1.25) | |
+
+The last held start was the limiter's false alarm. Two more of the 800 were slowed for longer than a probe.
+Three of the five busy failures also fail with no work: one machine is full without Ebb, and reports and terms add about 1% to it. The slow retry may move some harm past the 30 s that are judged.
+Of 60 starts of 45 s beside five ungated stores, 7 now break p99, against 10. Coverage there fell from 0.149 to 0.139.
+
+## Cuts
+
+These use the cell of `flicker_test.go`, with a squeezed host, and 40 seeds of 180 s. Each figure is the plans' mean share.
+
+| Rules | One wrong cut | Spells of 1 s, 3 s apart (cuts of a minute) |
+|---|---|---|
+| Before | 0.68 | 0.82 (9) |
+| Only: plans regrow together after a first cut | 0.71 | 0.84 (4) |
+| Only: a hint must pass the endpoint's own noise | 0.79 | 0.83 (9) |
+| Both | 0.84 | 0.84 (4) |
+| And no strike for a relapse at rest (dropped) | 0.84 | 0.84 (4) |
+| And four probes for trouble that was seen without the plans | 0.84 | 0.88 (1) |
+
+Over all kinds of flicker, 4 runs of 480 have a cut of a minute, against 20.
+Used for every cut, the quicker regrowth took `hidden-store` from 8 broken windows to 13. Turning growth back at a hint left it at 13. So it applies only where baseline neither failed nor doubled its time, and that scenario is at 8 again. A wrong cut for gross trouble still lasts a minute or more.
+Other cells were not tried as controls: they say that trouble is local, but not whose it is.
+
+## Results
+
+Each is two simulated pairs at 300 hosts. Those marked * are from before the last two rows of the first table, and before the quicker regrowth was narrowed.
+
+| Scenario | Before | After |
+|---|---|---|
+| `ordinary-day` | 0.632 | 0.638, against 0.662* with no events |
+| `full-size-day`, latency inconclusive | 0.601 | 0.606* |
+| `hidden-store`, latency broken and ignored | 0.627 | 0.624, with no failure. Other cells keep 1.01 of their coverage. |
+
+On real processes (`go run -C bench ./governor/twoservices -ebb EBB -trouble T`), one service kept 1.00, 0.95 and 1.00 of its coverage while another was slow, failing or squeezed. On crowded cores it kept 0.91* while that failed.
+
+`internal/control/policy` had 6,011 lines in 0.3, without tests. What it has lost since is not a saving: the market (about 580 lines) and the tail only moved, and the governor's own package has about 1,900.
