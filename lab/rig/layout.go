@@ -45,14 +45,22 @@ func (s *seat) isServer() bool {
 // tier is a kind of node that has machines of its own when there are enough, so
 // that cutting off or losing a machine hits one kind.
 type tier struct {
-	cores       float64 // that it needs
-	first, size int     // its machines
-	dealt       int
+	cores       float64     // that it needs
+	first, size int         // its machines
+	dealt       map[int]int // by zone
 }
 
-func (t *tier) deal() int {
-	t.dealt++
-	return t.first + (t.dealt-1)%t.size
+// deal gives the machine for the tier's next node in a zone. If the zones can have equally many
+// machines, none holds two zones, so that a real network can cut one off.
+func (t *tier) deal(zone, zones int) int {
+	if t.size%zones != 0 {
+		zone, zones = 0, 1
+	}
+	if t.dealt == nil {
+		t.dealt = map[int]int{}
+	}
+	t.dealt[zone]++
+	return t.first + (zone+(t.dealt[zone]-1)*zones)%t.size
 }
 
 // checkLayout reports a layout that does not match the machines and the fleet.
@@ -98,6 +106,9 @@ func layOut(f *scenario.Fleet, setup *node.Setup, m *Machines) []*seat {
 	default:
 		shareOut(max(1, len(m.Addrs)), control, clients, reserved, spot)
 	}
+	if zones := len(f.Zones); !m.WholeCells && clients.size%zones == 0 {
+		slots = min(f.Clients, (slots+zones-1)/zones*zones) // Clients go to both in turn, so a slot then has one zone's.
+	}
 	relays = max(relays, control.size-2*groupSize)
 
 	var seats []*seat
@@ -109,16 +120,17 @@ func layOut(f *scenario.Fleet, setup *node.Setup, m *Machines) []*seat {
 		case m.WholeCells:
 			s.machine = clients.first + h.Cell
 		case h.Pool == scenario.Opportunistic:
-			s.machine = spot.deal()
+			s.machine = spot.deal(h.Zone, len(f.Zones))
 		default:
-			s.machine = reserved.deal()
+			s.machine = reserved.deal(h.Zone, len(f.Zones))
 		}
 		seats = append(seats, s)
 	}
 	seats = slices.Concat(seats, seatsBeside(f, setup, seats), clientSeats(f, slots, clients, m.WholeCells))
 	addServers := func(role node.Role, count int) {
 		for i := range count {
-			seats = append(seats, &seat{Spec: node.Spec{Name: fmt.Sprintf("%s-%d", role, i), Role: role, Zone: f.ServerZone(i)}, machine: control.deal()})
+			zone := f.ServerZone(i)
+			seats = append(seats, &seat{Spec: node.Spec{Name: fmt.Sprintf("%s-%d", role, i), Role: role, Zone: zone}, machine: control.deal(zone, len(f.Zones))})
 		}
 	}
 	if !setup.Bare {
@@ -191,7 +203,7 @@ func clientSeats(f *scenario.Fleet, slots int, t *tier, wholeCells bool) []*seat
 	var seats []*seat
 	hasGenerator := map[int]bool{}
 	for slot := range slots {
-		machine, byFate := t.deal(), map[string]*seat{}
+		machine, byFate := t.deal(slot%len(f.Zones), len(f.Zones)), map[string]*seat{}
 		if !hasGenerator[machine] {
 			hasGenerator[machine] = true
 			seats = append(seats, &seat{Spec: node.Spec{Name: fmt.Sprintf("generator-%d", machine), Role: node.Generator}, machine: machine})

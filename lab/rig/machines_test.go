@@ -28,6 +28,27 @@ func TestSplitSaysWhoRunsWhat(t *testing.T) {
 	}
 }
 
+func TestZonesShareNoMachineIfEachCanHaveAsMany(t *testing.T) {
+	for _, hosts := range []int{75, 90, 150} {
+		p := laidOut(t, load(t, "zone-loss"), scenario.Shape{Hosts: hosts}, false, 1)
+		used := map[int]bool{}
+		for _, s := range layOut(p.fleet, &p.setup, &Machines{Addrs: make([]string, 27), Split: []int{6, 6, 12, 3}}) {
+			used[s.machine] = true
+			if (s.isServer() || s.Role == node.Host) && s.Zone != s.machine%3 {
+				t.Errorf("%d hosts: %s of zone %d is on machine %d", hosts, s.Name, s.Zone, s.machine)
+			}
+			for _, c := range s.Clients {
+				if zone := p.fleet.ClientZone(c); zone != s.machine%3 {
+					t.Fatalf("%d hosts: client %d of zone %d is on machine %d", hosts, c, zone, s.machine)
+				}
+			}
+		}
+		if len(used) != 27 {
+			t.Errorf("%d hosts use %d of 27 machines", hosts, len(used))
+		}
+	}
+}
+
 func TestWholeCellsKeepClientsWithTheirHosts(t *testing.T) {
 	const control = 9
 	for _, hosts := range []int{25, 110, 3000} {
