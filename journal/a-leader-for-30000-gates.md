@@ -44,3 +44,7 @@ One service, on four shared cores that also run the load. At 30,000 gates there 
 ## Not built
 
 Changes still go to every relay. Sending a relay only its clients' cells would save little, since clients pick relays at random: 1,500 of them are in nearly all of 100 to 300 cells. Taking bulk news from one controller and not three would save two thirds, in a mass reconnection only.
+
+## After the last fix to shares
+
+Three more runs with 150 services kept every lease and the cap; [sizing](../docs/sizing.md#a-large-control-plane) has them. Only the first had idle cores, and only it met the aim of 100 ms for a renewal's p99. The three runs before the fix had 76 to 86 ms at rest.

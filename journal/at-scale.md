@@ -1,6 +1,6 @@
 # Running on many machines
 
-[Sizing](../docs/sizing.md) has today's figures. This is how the runs were laid out, and what they did and did not explain: first with the dispatcher, and then with the tickets before it.
+[Sizing](../docs/sizing.md) has the figures for 0.4. For earlier versions, this is how the runs were laid out, and what they did and did not explain: first with the dispatcher, and then with the tickets before it.
 
 ## 150 hosts, with the packets' cores left free
 
@@ -296,3 +296,40 @@ The times to drop a replica compare the relay's clock with the host's, in `gates
 
 In the simulator (`--hosts 3000 --round-trip 2ms --pairs 1`), that scenario keeps every promise, with a worst window of 1.012, and sheds in 59 ms.
 The simulator has only 7 relays at that size, so the scenario kills them all, and its last check and its harvest of 0.44 mean little.
+
+## The figures that were published until 0.4
+
+### Real burn
+
+`--hosts 150 --split 14,6,24,6`, with five hosts on each 8-core VM. With extra work, no request failed and no record was lost.
+
+| Scenario | Commit, pairs | Latency | p99: whole run, worst window | Harvest | Simulated, with no distance |
+|---|---|---|---|---|---|
+| `mass-reclaim` | 3b3d039, 3 | holds | 0.98, 1.03 | 0.53 | 0.57 |
+| `mass-stall` | 20574c2, 3 | holds, against a control that timed out 993 requests on a starved VM | 0.29, 1.09 | 0.55 | 0.57 |
+| `bottleneck-shift` | 3b3d039, 3 | **broken** | 1.09, 1.26 | 0.43 | 0.49 |
+| `bottleneck-shift` | 20574c2, 1 | **broken** | 1.11, 1.60 | 0.38 | 0.49 |
+| `synchronized-raise --duration 90` | 19923f2, 1 | **broken**, as the cut heals | 0.93, 1.21 | 0.52 | |
+
+Only the first row is a pass, since the control's timeouts make `mass-stall` inconclusive. In `bottleneck-shift`, one client VM lost 4 to 9% of its time to the hypervisor, against about 2% or less in the control.
+The cause in `synchronized-raise`, where 2,500 clients reconnect, is not known. Even a `--null` pair had a p99 ratio of 1.15 on these machines.
+
+### Full size, timed
+
+One pair of `lab/soak/full-size.yaml --hosts 3000 --cells 160 --work timed --whole-cells`, at 19923f2, on 226 machines: one of 8 cores for each cell and ledger node, and one of 4 for each of 60 relays and 3 controllers.
+All 600 replicas go within 50 ms, with notice and then silently. Then 20 relays are killed.
+
+| Figure | Aim | Result |
+|---|---|---|
+| Failed requests | 0 | 0 of 11.2 million |
+| Lost records | 0 | 0 of 10.9 million |
+| Latency | holds | **Inconclusive**: the clients lagged in every window. p99 is 1.10 times the control's, in the worst window too. |
+| Harvest | Within a tenth of 25 hosts' | **0.28**, against 0.47 with `--hosts 25 --split 1,1,2,1` and one relay killed, at 08067bd |
+| From a notice until the dispatcher drops the replica | 10 ms and a round trip | Median 6 ms, p99 22 ms. **12% were later.** No replica started work over 1.2 ms after its notice. |
+| From silence until it does | 100 ms | Median 53 ms, p99 108 ms. **2% were later.** |
+| Heavy attempts from 0.1 s after the notice | 0 | **29** |
+| Extra calls to reserved hosts in the second after each loss, over the 5 s before | 1.15 | 0.53 and 0.66 |
+| Attempts 2 s after the relays die, over those before | 0.9 | 1.16 |
+| Relays, controllers and ledger | 45 cores | 40 |
+
+**This layout is too crowded to judge latency or harvest by.** The hosts' messages took [CPU that no gate sees](the-kernels-own-threads.md#timed-hosts-a-different-cause), so Ebb held extra work to 15% of requests. That is also why the control plane met its aim.

@@ -78,8 +78,8 @@ func (o *Options) Validate() error {
 		return fmt.Errorf("records: must be from 0 to %d", MaxRecords)
 	case o.StandIns && (o.real().Gates < MinGates || o.real().Clients < 1):
 		return fmt.Errorf("stand-ins: each relay needs at least %d gates and one client", MinGates)
-	case o.Services < 0 || o.Services > config.MaxServices:
-		return fmt.Errorf("services: must be at most %d", config.MaxServices)
+	case o.Services < 0 || o.Services >= config.MaxServices:
+		return fmt.Errorf("services: must be at most %d, since each has a cap and all share one more", config.MaxServices-1)
 	case o.Steady < time.Second:
 		return errors.New("steady: must be at least 1s")
 	}
