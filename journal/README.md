@@ -124,6 +124,8 @@ One file for each design decision: the problem, what was tried, and what failed.
 ## The lab, results and reviews
 
 - [Running on many machines](at-scale.md)
+- [Losing a zone on a real network](a-zone-on-a-real-network.md)
+- [How many cores a cell of timed hosts needs](cores-for-a-timed-cell.md)
 - [Changed tests, reviewed](changed-tests-reviewed.md)
 - [Reading the code against what it rests on](code-review.md)
 - [Every scenario once on real processes, with the dispatcher](every-scenario-once.md)
