@@ -110,9 +110,10 @@ func (o *options) calibrate() (keys float64, read time.Duration, err error) {
 		if err != nil {
 			return 0, 0, err
 		}
-		if read = res.Read; round < 2 {
-			keys *= o.Busy / mean(res.Busy)
+		if round < 2 {
+			keys, read = keys*o.Busy/mean(res.Busy), res.Read
 		}
+		read = min(read, res.Read) // One stall would otherwise set the length of every baseline.
 	}
 	return keys, read, nil
 }
