@@ -29,7 +29,7 @@ One simulated pair each of `wide-store`'s first minute, seed 1, with only a shor
 | **Turns, one at a time** | 0.504 | 1.023 | 3.6 ms |
 
 Reads that follow one another act on a queue like one large read, and plans arrive at random. With turns, that randomness queues in the dispatcher, where it costs only the plan's spare time.
-A turn for every read would bound parallel reads too, but costs a round trip and three frames for each, and was not built. The agent's protocol reports reads without asking, so such plans get their turn before they start.
+A turn for every read would bound parallel reads too, but costs a round trip and three frames for each, and was not built.
 
 ## What each change gains
 

@@ -63,3 +63,7 @@ Nobody but their author has checked these.
 |---|---|---|
 | Java's `testAPlanThatStopsWaitingFailsEvenIfTheAnswerComesBeforeItsEnd` | `testAStepCanOnlyBeJoined`, `testAStepThatIsNotJoinedIsUnfinishedEvenIfItsAnswerCameInTime` | Its eight ways of giving up no longer compile. The other Java plans became blocking code, with the same checks. |
 | `TestAHoldBringsNoRequestNearAnIdleTimeout` reused a held connection after 4.5 s | It must not | That reuse was the bug. Two new rows keep the reuse after 0.9 s, and with no hold. |
+
+## Turns through the agent
+
+Nobody but their author has checked these. `TestOnlyAWholePlanIsServed` now awaits the answer to each read. Python's hand-played agent gives turns, and its asyncio tests use `ebb.aio.read`. Their checks are the same.
