@@ -139,6 +139,8 @@ One file for each design decision: the problem, what was tried, and what failed.
 - [Solving the oracle's linear program](oracle-by-decomposition.md)
 - [Testers' cases, run again during 0.4](outside-cases-for-0.4.md)
 - [Making the peers strong](peers.md)
+- [Ebb and its peers on a quiet machine](peers-on-a-quiet-machine.md)
+- [Results on real processes before 0.4](real-results-before-0.4.md)
 - [What random fault schedules found](random-fault-schedules.md)
 - [Real fleets on real processes](real-fleets-on-real-processes.md)
 - [`steady` and `real-models` on the standard rig](standard-rig-during-0.4.md)
