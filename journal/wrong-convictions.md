@@ -55,9 +55,10 @@ Each is two simulated pairs at 300 hosts. Those marked * are from before the las
 | Scenario | Before | After |
 |---|---|---|
 | `ordinary-day` | 0.632 | 0.638, against 0.662* with no events |
+| `ordinary-day`, one pair at 3,000 hosts | | 0.635*, and latency holds in every zone |
 | `full-size-day`, latency inconclusive | 0.601 | 0.606* |
 | `hidden-store`, latency broken and ignored | 0.627 | 0.624, with no failure. Other cells keep 1.01 of their coverage. |
 
 On real processes (`go run -C bench ./governor/twoservices -ebb EBB -trouble T`), one service kept 1.00, 0.95 and 1.00 of its coverage while another was slow, failing or squeezed. On crowded cores it kept 0.91* while that failed.
 
-`internal/control/policy` had 6,011 lines in 0.3, without tests. What it has lost since is not a saving: the market (about 580 lines) and the tail only moved, and the governor's own package has about 1,900.
+`internal/control/policy` had 6,011 lines in 0.3, without tests. What it has lost since is not a saving: the market (about 580 lines) only moved, and the governor's own package has about 2,200.
