@@ -4,6 +4,14 @@ The reviewer was a model, and wrote none of the changes. It read every test that
 The rule: a test that is wrong, or whose mechanism is gone, is replaced by one as strict. A row marked *read* was judged from the code, and not run.
 What was put back passed 10 runs of 10, and 10 more with the race detector. The seeded tests in `policy` ran three times, and once with it.
 
+## With a cutoff for each cell
+
+| Test or check | Change |
+|---|---|
+| `TestTheCellsCutoffFollowsItsOwnP99` | It demanded no cutoff after 1,000 requests, which was [the bug](a-cutoff-for-each-cell.md). It now demands a safe one after 150. |
+| `TestANewDispatcherTakesOverFromItsClientsAndStopsNoPlan` | Every cell now has a cutoff at once, so it checks that the value is the predecessor's. |
+| Gate 2 in `lab/check` | A request with no reply [counts only in gate 1](latency-of-a-zone-that-dies.md#a-correction-to-gate-2). This is less strict than before. |
+
 ## Weaker, and the old check fails
 
 The first three have [since been worked on](bugs/bug-guards-lost-with-the-governor.md). The verdicts after *Now* are those of the model that made the fixes, and nobody else has checked them.

@@ -7,56 +7,43 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/control/meter"
+	"github.com/lanternfeed/ebb/internal/control/tail"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
 const (
-	// A cell's p99 is that of its last tailBatches. Each has at least batchSpan and batchCount of requests.
-	tailBatches, batchSpan, batchCount = 4, 2500 * time.Millisecond, 400
-	// Its cutoff is tailShare of that, since the next few seconds may be calmer, less the time that a timer fires late.
-	tailShare, timerSlack = 0.9, time.Millisecond
-	// An endpoint that fills no batch in tailLasts is forgotten.
+	// A cell's windows have at least cellWindow requests, as those in which a zone is judged do.
+	cellWindow = 1000
+	// An endpoint with no request for tailLasts is forgotten.
 	tailLasts = 2 * time.Minute
 )
 
-// tails follows each endpoint's p99 in the cell. The leader's cutoff comes from the whole
-// fleet's, so replies that are held to it would break the promise in a calmer cell or zone.
-type tails map[string]*tail
+// tails follows each endpoint's p99 in the cell, by the leader's rule. The leader's cutoff comes from the
+// whole fleet's, so replies that are held to it would break the promise in a calmer cell or zone.
+type tails map[string]*cellTail
 
-type tail struct {
-	// open and perSize gather the next batch.
-	open, perSize meter.Sketch
-	attempts      float64
-	openedAt      mono.Time
-	batches       []tailBatch // oldest first
+type cellTail struct {
+	times tail.Tail
+	falls fallWatch
 	// cutoff is 0 until it is known. told is the one that clients last got.
 	cutoff, told time.Duration
-
-	// watched says that there are enough requests to show a fall. latest gathers the next glance at them.
-	watched   bool
-	latest    meter.Sketch
-	glancedAt mono.Time
-	// fallen is the cutoff until fallEnds.
-	fallen   time.Duration
-	fallEnds mono.Time
+	// inherited is set while the cutoff is a predecessor's.
+	inherited bool
 }
 
-type tailBatch struct {
-	times    meter.Sketch
-	p99      time.Duration
-	speeds   speeds
-	closedAt mono.Time
+func newCellTail(now mono.Time, cutoff time.Duration) *cellTail {
+	return &cellTail{times: tail.Tail{LeastWindow: cellWindow, Seen: now}, falls: fallWatch{openedAt: now}, cutoff: cutoff, inherited: cutoff > 0}
 }
 
-// learn takes a step's reports.
-func (all tails) learn(now mono.Time, reports []*pb.EndpointReport) {
-	maps.DeleteFunc(all, func(_ string, t *tail) bool { return now.Sub(t.openedAt) > tailLasts })
+// learn takes a step's reports, and baseline's use of the cell's busiest pool.
+func (all tails) learn(now mono.Time, reports []*pb.EndpointReport, busy float64) {
+	maps.DeleteFunc(all, func(_ string, t *cellTail) bool { return now.Sub(t.times.Seen) > tailLasts })
 	for _, r := range reports {
 		if all[r.Name] == nil && len(r.Plans) > 0 && len(all) < meter.MaxEndpoints {
-			all[r.Name] = &tail{openedAt: now}
+			all[r.Name] = newCellTail(now, 0)
 		}
 		if t := all[r.Name]; t != nil {
-			t.learn(now, r)
+			t.learn(now, r, busy)
 		}
 	}
 }
@@ -65,8 +52,8 @@ func (all tails) learn(now mono.Time, reports []*pb.EndpointReport) {
 func (all tails) tell(now mono.Time) (cutoffs []*pb.CellCutoff) {
 	for _, name := range slices.Sorted(maps.Keys(all)) {
 		if t := all[name]; t.cutoff > 0 {
-			t.told = t.shortest(now)
-			cutoffs = append(cutoffs, &pb.CellCutoff{Endpoint: name, SafeCutoffUs: t.told.Microseconds(), Watched: t.watched})
+			t.told = t.falls.shorten(now, t.cutoff)
+			cutoffs = append(cutoffs, &pb.CellCutoff{Endpoint: name, SafeCutoffUs: t.told.Microseconds(), Watched: t.falls.watched})
 		}
 	}
 	return cutoffs
@@ -75,26 +62,29 @@ func (all tails) tell(now mono.Time) (cutoffs []*pb.CellCutoff) {
 // restore takes a predecessor's cutoffs, which stand until the cell's are measured again.
 func (all tails) restore(now mono.Time, cutoffs []*pb.CellCutoff) {
 	for _, c := range cutoffs[:min(len(cutoffs), meter.MaxEndpoints)] {
-		all[c.Endpoint] = &tail{openedAt: now, cutoff: time.Duration(c.SafeCutoffUs) * time.Microsecond}
+		all[c.Endpoint] = newCellTail(now, time.Duration(c.SafeCutoffUs)*time.Microsecond)
 	}
 }
 
-func (t *tail) learn(now mono.Time, r *pb.EndpointReport) {
-	t.perSize.MergeProto(r.PerSize)
-	for _, p := range r.Plans {
-		t.attempts += float64(p.Attempts)
+func (t *cellTail) learn(now mono.Time, r *pb.EndpointReport, busy float64) {
+	t.times.Learn(now, r, busy)
+	if t.inherited = t.inherited && t.times.Low.P99 == 0; !t.inherited {
+		t.cutoff = t.times.InCell(busy)
 	}
-	if t.open.MergeProto(r.Baseline); t.open.Count() < batchCount || now.Sub(t.openedAt) < batchSpan {
-		return
+	t.falls.learn(now, r, t.cutoff)
+}
+
+// busiest is baseline's use of the reserved pool that it uses most.
+func (c *Cell) busiest() (busy float64) {
+	cores, spare := map[string]float64{}, map[string]float64{}
+	for _, h := range c.hosts {
+		if !h.Opportunistic && h.reached() {
+			cores[h.Pool] += float64(max(h.Cores, 1))
+			spare[h.Pool] += h.spare
+		}
 	}
-	t.batches = append(t.batches[max(len(t.batches)+1-tailBatches, 0):], tailBatch{t.open, t.open.Quantile(0.99), speedsOf(&t.perSize), now})
-	t.watched = t.perSize.Count() >= leastWatched*now.Sub(t.openedAt).Seconds() && t.attempts >= leastAttempted*t.open.Count()
-	t.open, t.perSize, t.attempts, t.openedAt = meter.Sketch{}, meter.Sketch{}, 0, now
-	var window meter.Sketch
-	for i := range t.batches {
-		window.Merge(&t.batches[i].times)
+	for pool, all := range cores {
+		busy = max(busy, 1-spare[pool]/all)
 	}
-	if window.Count() >= tailBatches*batchCount {
-		t.cutoff = max(scale(window.Quantile(0.99), tailShare)-timerSlack, time.Microsecond)
-	}
+	return busy
 }

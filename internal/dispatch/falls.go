@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -19,8 +20,8 @@ const (
 	leastAttempted = 0.15
 	// The cutoff falls with baseline to fallPower, since queues shrink too, and by mostFall at most. It stays there for fallHolds.
 	fallPower, mostFall, fallHolds = 1.5, 0.7, 150 * time.Millisecond
-	// It is measured from a batch that is older than leaderFollows.
-	leaderFollows = 1250 * time.Millisecond
+	// It is measured from a batch that is older than leaderFollows. A batch has at least batchSpan and batchCount of requests.
+	leaderFollows, batchSpan, batchCount = 1250 * time.Millisecond, 2500 * time.Millisecond, 400
 	// A fall is at least fallBand, which is two buckets of a sketch.
 	fallBand = 0.94
 	// One that takes urgentFall off what clients were last told is sent at once, and a smaller one with the next terms.
@@ -41,41 +42,75 @@ func speedsOf(perSize *meter.Sketch) (s speeds) {
 	return s
 }
 
+// fallWatch looks for a fall in one endpoint's times.
+type fallWatch struct {
+	// open gathers the next batch, of times for their size.
+	open     meter.Sketch
+	attempts float64
+	openedAt mono.Time
+	// last closed at openedAt, and before is the batch before it.
+	last, before fallBatch
+
+	// watched says that there are enough requests to show a fall. latest gathers the next glance at them.
+	watched   bool
+	latest    meter.Sketch
+	glancedAt mono.Time
+	// fallen is the cutoff until fallEnds.
+	fallen   time.Duration
+	fallEnds mono.Time
+}
+
+type fallBatch struct {
+	speeds speeds
+	cutoff time.Duration
+}
+
+// learn takes a step's report, and the cutoff that it led to.
+func (w *fallWatch) learn(now mono.Time, r *pb.EndpointReport, cutoff time.Duration) {
+	for _, p := range r.Plans {
+		w.attempts += float64(p.Attempts)
+	}
+	if w.open.MergeProto(r.PerSize); w.open.Count() < batchCount || now.Sub(w.openedAt) < batchSpan {
+		return
+	}
+	closed := fallBatch{speedsOf(&w.open), cutoff}
+	w.before, w.last = cmp.Or(w.last, closed), closed
+	w.watched = w.open.Count() >= leastWatched*now.Sub(w.openedAt).Seconds() && w.attempts >= leastAttempted*w.open.Count()
+	w.open, w.attempts, w.openedAt = meter.Sketch{}, 0, now
+}
+
 // glance takes one client's report as it arrives. It reports whether some cutoff has fallen so far that clients must hear of it at once.
 func (all tails) glance(now mono.Time, reports []*pb.EndpointReport) (fell bool) {
 	for _, r := range reports {
-		if t := all[r.Name]; t != nil && t.watched {
-			t.glance(now, r.PerSize)
-			fell = fell || t.shortest(now) < scale(t.told, 1-urgentFall)
+		if t := all[r.Name]; t != nil && t.falls.watched {
+			t.falls.glance(now, r.PerSize, t.cutoff)
+			fell = fell || t.falls.shorten(now, t.cutoff) < scale(t.told, 1-urgentFall)
 		}
 	}
 	return fell
 }
 
-func (t *tail) glance(now mono.Time, perSize *pb.Sketch) {
-	if t.latest.MergeProto(perSize); t.latest.Count() < glanceCount || now.Sub(t.glancedAt) < glanceSpan {
+func (w *fallWatch) glance(now mono.Time, perSize *pb.Sketch, cutoff time.Duration) {
+	if w.latest.MergeProto(perSize); w.latest.Count() < glanceCount || now.Sub(w.glancedAt) < glanceSpan {
 		return
 	}
-	latest := speedsOf(&t.latest)
-	t.latest, t.glancedAt = meter.Sketch{}, now
-	before, calmest := t.batches[0].speeds, t.cutoff
-	for _, b := range t.batches {
-		if calmest = min(calmest, b.p99); now.Sub(b.closedAt) >= leaderFollows {
-			before = b.speeds
-		}
+	latest, before := speedsOf(&w.latest), w.before
+	w.latest, w.glancedAt = meter.Sketch{}, now
+	if now.Sub(w.openedAt) >= leaderFollows {
+		before = w.last
 	}
-	for i, then := range before {
+	for i, then := range before.speeds {
 		left := max(math.Pow(float64(latest[i].now)/float64(then.now), fallPower), 1-mostFall)
-		if fallen := scale(calmest, left); latest[i].now < scale(then.was, fallBand) && fallen < t.shortest(now) {
-			t.fallen, t.fallEnds = fallen, now.Add(fallHolds)
+		if fallen := scale(before.cutoff, left); latest[i].now < scale(then.was, fallBand) && fallen < w.shorten(now, cutoff) {
+			w.fallen, w.fallEnds = fallen, now.Add(fallHolds)
 		}
 	}
 }
 
-// shortest is the cutoff with any fall.
-func (t *tail) shortest(now mono.Time) time.Duration {
-	if now < t.fallEnds {
-		return max(min(t.cutoff, t.fallen), time.Microsecond)
+// shorten returns a cutoff with any fall.
+func (w *fallWatch) shorten(now mono.Time, cutoff time.Duration) time.Duration {
+	if now < w.fallEnds {
+		return max(min(cutoff, w.fallen), time.Microsecond)
 	}
-	return t.cutoff
+	return cutoff
 }

@@ -85,7 +85,7 @@ func (c *Cell) govern(h *harm) {
 	endpoints := h.inbox.Drain().GetClients().GetEndpoints()
 	h.scope.Advance(governor.Step{Elapsed: elapsed, Covered: elapsed, Endpoints: endpoints, Hosts: c.reservedHosts()})
 
-	h.tails.learn(c.now, endpoints)
+	h.tails.learn(c.now, endpoints, c.busiest())
 	terms := &pb.CellTerms{Cuts: h.scope.Cuts(), Troubled: h.scope.Troubled(), Cutoffs: h.tails.tell(c.now)}
 	for _, cut := range terms.Cuts {
 		cut.Cell, cut.Local = c.cfg.Name, true

@@ -83,14 +83,23 @@ func TestACutForStolenTimeStandsWhileReservedHostsAreSilentAndEndsWhenTheyLeave(
 
 func TestTheCellsCutoffFollowsItsOwnP99(t *testing.T) {
 	r := newRig(t)
-	if cutoffs := r.serve(2*time.Second, 40*ms, replica1, governor.Hosts{}).GetCutoffs(); len(cutoffs) > 0 {
-		t.Errorf("1,000 requests gave the cutoffs %v", cutoffs)
+	if cutoffs := r.serve(300*ms, 40*ms, replica1, governor.Hosts{}).GetCutoffs(); len(cutoffs) != 1 || cutoffs[0].SafeCutoffUs > 36_000 {
+		t.Errorf("the first 150 requests gave the cutoffs %v", cutoffs)
 	}
 	for _, p99 := range []time.Duration{40 * ms, 20 * ms} {
 		cutoffs := r.serve(15*time.Second, p99, replica1, governor.Hosts{}).GetCutoffs()
 		if len(cutoffs) != 1 || cutoffs[0].SafeCutoffUs > p99.Microseconds()*9/10 || cutoffs[0].SafeCutoffUs < p99.Microseconds()*8/10 {
 			t.Errorf("with a p99 of %v, the cutoffs are %v", p99, cutoffs)
 		}
+	}
+}
+
+func TestABurstDoesNotLengthenTheCellsCutoff(t *testing.T) {
+	r := newRig(t)
+	calm := r.serve(15*time.Second, 40*ms, replica1, governor.Hosts{}).Cutoffs[0]
+	r.serve(500*ms, 120*ms, replica1, governor.Hosts{})
+	if c := r.serve(4*time.Second, 40*ms, replica1, governor.Hosts{}).Cutoffs[0]; c.SafeCutoffUs > 40_000 {
+		t.Errorf("after a slow half second, %v has become %v", calm, c)
 	}
 }
 

@@ -15,6 +15,13 @@ import (
 
 func TestANewDispatcherTakesOverFromItsClientsAndStopsNoPlan(t *testing.T) {
 	former := newRig(t).serve(15*time.Second, 40*ms, replica1, governor.Hosts{})
+	const formerCutoffUs = 12_345 // which no measure of these requests gives
+	var saved pb.SavedCell
+	if err := proto.Unmarshal(former.Saved, &saved); err != nil {
+		t.Fatal(err)
+	}
+	saved.Cutoffs[0].SafeCutoffUs = formerCutoffUs
+	former.Saved, _ = proto.Marshal(&saved)
 	for _, sameCell := range []bool{true, false} {
 		r, client := newRig(t), meter.NewClient(1)
 		if !sameCell {
@@ -24,11 +31,11 @@ func TestANewDispatcherTakesOverFromItsClientsAndStopsNoPlan(t *testing.T) {
 			client.Observe(&choose.Input{Endpoint: "home"}, choose.Decision{Cell: terms}, 30*ms, choose.LowValue, 0)
 		}
 		r.FromClient(r.time, r.client, client.ForDispatcher(r.time))
-		hasCutoff := len(r.serve(time.Second, 40*ms, replica1, governor.Hosts{}).Cutoffs) > 0
-		r.serve(5*time.Second, 40*ms, replica1, governor.Hosts{})
+		hasCutoff := r.serve(300*ms, 40*ms, replica1, governor.Hosts{}).Cutoffs[0].SafeCutoffUs == formerCutoffUs
+		r.serve(5700*ms, 40*ms, replica1, governor.Hosts{})
 		probed := slices.ContainsFunc(r.told, func(m *pb.ToClient) bool { return len(m.Terms.GetCuts()) > 0 })
 		if hasCutoff != sameCell || probed == sameCell {
-			t.Errorf("the same cell: %v; has a cutoff at once: %v; probed: %v", sameCell, hasCutoff, probed)
+			t.Errorf("the same cell: %v; has the former cutoff: %v; probed: %v", sameCell, hasCutoff, probed)
 		}
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/control/governor"
 	"github.com/lanternfeed/ebb/internal/control/market"
 	"github.com/lanternfeed/ebb/internal/control/meter"
+	"github.com/lanternfeed/ebb/internal/control/tail"
 	"github.com/lanternfeed/ebb/internal/ops/config"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -74,7 +75,7 @@ type Brain struct {
 	reach     map[string][]cells.Reach
 	census    census.Census
 	traffic   traffic
-	endpoints map[string]*tail
+	endpoints map[string]*tail.Tail
 	spellings otherSpellings
 	values    values
 	frontEnds frontEndTest
@@ -110,7 +111,7 @@ func New(cfg *config.Config, saved *pb.PolicyState, now mono.Time, seed uint64) 
 		portion:   Portion{Tokens: 1, Sample: 1},
 		inbox:     meter.NewMerger(random.Uint64()),
 		traffic:   newTraffic(random.Uint64()),
-		endpoints: map[string]*tail{},
+		endpoints: map[string]*tail.Tail{},
 		spellings: otherSpellings{},
 		values:    values{adopted: map[valueKey]value{}, withdrawn: withdrawals{}},
 		frontEnds: newFrontEndTest(),

@@ -7,14 +7,14 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/control/meter"
-	"github.com/lanternfeed/ebb/internal/ops/config"
+	"github.com/lanternfeed/ebb/internal/control/tail"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
 // learnTails takes a report as it arrives, since a falling cutoff cannot wait for the next step.
 // It returns the name that each endpoint is measured under, which may be that of one earlier in the same report.
 func (b *Brain) learnTails(now mono.Time, r *pb.ClientReport) (names []string) {
-	maps.DeleteFunc(b.endpoints, func(_ string, t *tail) bool { return now.Sub(t.seen) > forgetAfter })
+	maps.DeleteFunc(b.endpoints, func(_ string, t *tail.Tail) bool { return now.Sub(t.Seen) > forgetAfter })
 	maps.DeleteFunc(b.spellings, func(_ string, seen mono.Time) bool { return now.Sub(seen) > forgetAfter })
 	measured := false
 	for _, e := range r.GetEndpoints() {
@@ -23,10 +23,9 @@ func (b *Brain) learnTails(now mono.Time, r *pb.ClientReport) (names []string) {
 			if name == meter.BadName || len(b.endpoints) >= meter.MaxEndpoints && !b.evictFor(now, name) {
 				continue
 			}
-			b.endpoints[name] = &tail{}
+			b.endpoints[name] = &tail.Tail{}
 		}
-		b.endpoints[name].open.idle = max(1-b.busiest(), leastIdle)
-		measured = b.endpoints[name].learn(now, e) || measured
+		measured = b.endpoints[name].Learn(now, e, b.busiest()) || measured
 	}
 	b.stale = b.stale || measured && b.held.farAbove(b.cutoffs())
 	return names
@@ -39,8 +38,8 @@ func (b *Brain) evictFor(now mono.Time, newcomer string) bool {
 	privileged := listed(newcomer)
 	claims := map[string]float64{}
 	for name, t := range b.endpoints {
-		if (privileged || t.low.p99 == 0 || now.Sub(t.seen) > endpointIdle) && !listed(name) {
-			claims[name] = t.claim(now)
+		if (privileged || t.Low.P99 == 0 || now.Sub(t.Seen) > endpointIdle) && !listed(name) {
+			claims[name] = t.Requests() * fade(now.Sub(t.Seen), endpointIdle)
 		}
 	}
 	if len(claims) == 0 {
@@ -50,15 +49,6 @@ func (b *Brain) evictFor(now mono.Time, newcomer string) bool {
 		return cmp.Or(cmp.Compare(claims[x], claims[y]), cmp.Compare(x, y))
 	}))
 	return true
-}
-
-// claim is the requests that an endpoint is known by, faded by the time since its last.
-func (t *tail) claim(now mono.Time) float64 {
-	n := t.open.baseline.Count()
-	for i := range t.batches {
-		n += t.batches[i].baseline.Count()
-	}
-	return n * fade(now.Sub(t.seen), endpointIdle)
 }
 
 // busiest is baseline's use of the reserved pool that it uses most.
@@ -75,41 +65,11 @@ func (b *Brain) busiest() (busy float64) {
 func (b *Brain) cutoffs() (endpoints []*pb.EndpointTerms) {
 	busy := b.busiest()
 	for _, name := range slices.Sorted(maps.Keys(b.endpoints)) {
-		if e := b.endpoints[name].terms(name, b.cfg.Endpoint(name), busy); e != nil {
+		if e := b.endpoints[name].Terms(name, b.cfg.Endpoint(name), busy); e != nil {
 			endpoints = append(endpoints, e)
 		}
 	}
 	return b.spellings.repeat(endpoints)
-}
-
-// terms returns nil if the endpoint has no cutoff, and so gets no extra work. busy is
-// baseline's use of its busiest pool: the fuller a queue, the more it shrinks when load falls.
-func (t *tail) terms(name string, e config.Endpoint, busy float64) *pb.EndpointTerms {
-	low := scale(t.low.p99, 1-min(unseenFall*busy/(1-min(busy, 1)), mostUnseen))
-	// The least of a few windows may still be a slow one. Groups count their tails against
-	// the safe cutoff, so that is left to stand still while the trust rises.
-	trusted := scale(low, firstTrust+(1-firstTrust)*t.known)
-	safe, longest := scale(low, config.SafeCutoffShare)-timerSlack, scale(trusted, config.SafeCutoffShare)-timerSlack
-	cutoff := cmp.Or(e.Cutoff, scale(trusted, cmp.Or(e.CutoffShare, config.SafeCutoffShare))-timerSlack)
-	// A duration is meant for every client, however the pooled p99 compares with it: one slow client can lift that.
-	if e.AllowSlowerP99 && (e.Cutoff > 0 || cutoff > longest) {
-		safe = 0
-	} else {
-		cutoff = min(cutoff, longest)
-	}
-	if low == 0 || cutoff <= 0 {
-		return nil
-	}
-	// A delay that every request meets, such as a slow network's, can vanish in an instant. A bound
-	// on the wait takes it off the very first reply, and costs little while it lasts.
-	wait := e.MaxAddedWait
-	if most := cutoff - t.low.p50; safe > 0 && most > 0 && t.quickest > scale(cutoff, floorShare) {
-		wait = min(cmp.Or(wait, most), most)
-	}
-	return &pb.EndpointTerms{
-		Name: name, CutoffUs: cutoff.Microseconds(), SafeCutoffUs: safe.Microseconds(),
-		MaxAddedWaitUs: wait.Microseconds(), MedianUs: t.low.p50.Microseconds(), PaceMargin: t.paceMargin, FloorUs: t.floor.Microseconds(),
-	}
 }
 
 // heldCutoffs are those that clients may still hold: the last few terms', back to the last that was pushed.

@@ -9,6 +9,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/control/meter"
+	"github.com/lanternfeed/ebb/internal/control/tail"
 	"github.com/lanternfeed/ebb/internal/ops/config"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -16,15 +17,15 @@ import (
 const ms = time.Millisecond
 
 // feed gives a tail lognormal times with a known p99, and returns the cutoff after each step over that p99.
-func (w *world) feed(t *tail, perSecond int, p99, d time.Duration) (ratios []float64) {
+func (w *world) feed(t *tail.Tail, perSecond int, busy float64, p99, d time.Duration) (ratios []float64) {
 	for range d / step {
 		var s meter.Sketch
 		for range perSecond / int(second/step) {
 			s.Add(w.lognormal(p99))
 		}
 		w.now = w.now.Add(step)
-		t.learn(w.now, &pb.EndpointReport{Baseline: s.Proto()})
-		ratios = append(ratios, float64(t.terms("", config.Endpoint{}, 0).GetCutoffUs())*1e3/float64(p99))
+		t.Learn(w.now, &pb.EndpointReport{Baseline: s.Proto()}, busy)
+		ratios = append(ratios, float64(t.Terms("", config.Endpoint{}, 0).GetCutoffUs())*1e3/float64(p99))
 	}
 	return ratios
 }
@@ -32,8 +33,8 @@ func (w *world) feed(t *tail, perSecond int, p99, d time.Duration) (ratios []flo
 func TestCutoffStaysJustUnderTheP99(t *testing.T) {
 	t.Parallel()
 	for _, perSecond := range []int{20, 1500, 20000} {
-		w, tail := newWorld(t, ""), &tail{}
-		ratios := w.feed(tail, perSecond, 60*ms, 70*second)
+		w, times := newWorld(t, ""), &tail.Tail{}
+		ratios := w.feed(times, perSecond, 0, 60*ms, 70*second)
 		for _, r := range ratios {
 			if r > 1 {
 				t.Errorf("at %d/s the cutoff reached %.2f of p99", perSecond, r)
@@ -130,7 +131,7 @@ func TestCutoffIsUnderNearlyEveryWindowOfThinTraffic(t *testing.T) {
 	var over, cutoffs float64
 	for range windows {
 		times = nil
-		w.run(windowSpan)
+		w.run(tail.Span)
 		if slices.Sort(times); w.cutoff() > times[len(times)*99/100]*11/10 {
 			over++
 		}
@@ -142,8 +143,8 @@ func TestCutoffIsUnderNearlyEveryWindowOfThinTraffic(t *testing.T) {
 
 func TestASlowStartDoesNotSetTheCutoff(t *testing.T) {
 	t.Parallel()
-	w, tail := newWorld(t, ""), &tail{}
-	w.within("the cutoff over the first seconds' p99", slices.Max(w.feed(tail, 1500, 80*ms, 2*second)), 0.3, 0.7)
+	w, times := newWorld(t, ""), &tail.Tail{}
+	w.within("the cutoff over the first seconds' p99", slices.Max(w.feed(times, 1500, 0, 80*ms, 2*second)), 0.3, 0.7)
 }
 
 func TestABaselineWithTwoSpeedsKeepsItsCutoff(t *testing.T) {
@@ -168,14 +169,14 @@ func TestABaselineWithTwoSpeedsKeepsItsCutoff(t *testing.T) {
 }
 
 func TestABusyPoolShortensTheCutoff(t *testing.T) {
-	w, known := newWorld(t, ""), &tail{known: 1, low: shape{p99: 101 * ms}}
+	w, known := newWorld(t, ""), &tail.Tail{Known: 1, Low: tail.Shape{P99: 101 * ms}}
 	for busy, want := range map[float64]float64{0: 100, 0.5: 98.5, 0.8: 94, 1: 75} {
-		w.within("the cutoff", float64(known.terms("", config.Endpoint{}, busy).CutoffUs)/1e3, want-0.5, want+0.5)
+		w.within("the cutoff", float64(known.Terms("", config.Endpoint{}, busy).CutoffUs)/1e3, want-0.5, want+0.5)
 	}
 }
 
 func TestOperatorsWait(t *testing.T) {
-	known := &tail{known: 1, low: shape{p99: 100 * ms}}
+	known := &tail.Tail{Known: 1, Low: tail.Shape{P99: 100 * ms}}
 	for _, c := range []struct {
 		config.Endpoint
 		want int64
@@ -187,7 +188,7 @@ func TestOperatorsWait(t *testing.T) {
 		{config.Endpoint{Cutoff: 300 * ms, AllowSlowerP99: true}, 300_000},
 		{config.Endpoint{CutoffShare: 1.5, AllowSlowerP99: true}, 149_000},
 	} {
-		if got := known.terms("", c.Endpoint, 0).GetCutoffUs(); got != c.want {
+		if got := known.Terms("", c.Endpoint, 0).GetCutoffUs(); got != c.want {
 			t.Errorf("%+v: the cutoff is %d us, want %d", c.Endpoint, got, c.want)
 		}
 	}
@@ -210,8 +211,8 @@ func TestFastShardGetsAShorterCutoff(t *testing.T) {
 }
 
 func TestASlowClientDoesNotTakeAllowSlowerP99FromTheOthers(t *testing.T) {
-	lifted := &tail{known: 1, low: shape{p50: 3 * ms, p99: 250 * ms}}
-	if e := lifted.terms("", config.Endpoint{Cutoff: 80 * ms, AllowSlowerP99: true}, 0); e.CutoffUs != 80_000 || e.SafeCutoffUs != 0 {
+	lifted := &tail.Tail{Known: 1, Low: tail.Shape{P50: 3 * ms, P99: 250 * ms}}
+	if e := lifted.Terms("", config.Endpoint{Cutoff: 80 * ms, AllowSlowerP99: true}, 0); e.CutoffUs != 80_000 || e.SafeCutoffUs != 0 {
 		t.Errorf("clients would trim the cutoff to their own p99: %v", e)
 	}
 }
@@ -219,11 +220,10 @@ func TestASlowClientDoesNotTakeAllowSlowerP99FromTheOthers(t *testing.T) {
 func TestTheCutoffRisesInProportionOnlyWhereBaselineFillsItsHosts(t *testing.T) {
 	t.Parallel()
 	for idle, want := range map[float64][2]float64{0.3: {0.85, 1}, 0.6: {0.6, 0.8}} {
-		w, tail := newWorld(t, ""), &tail{}
+		w, times := newWorld(t, ""), &tail.Tail{}
 		feed := func(idle float64, p99, d time.Duration) (last float64) {
 			for range d / step {
-				tail.open.idle = idle
-				last = w.feed(tail, 1500, p99, step)[0]
+				last = w.feed(times, 1500, 1-idle, p99, step)[0]
 			}
 			return last
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/base/spelling"
 	"github.com/lanternfeed/ebb/internal/client/choose"
 	"github.com/lanternfeed/ebb/internal/control/market"
+	"github.com/lanternfeed/ebb/internal/control/tail"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -224,10 +225,10 @@ func (b *Brain) blanketCause(p int) (cause, bool) {
 		return cause{"traffic", "", fmt.Sprintf("This leader has heard of no request for %v.", b.traffic.sinceRequest.Round(time.Second))}, true
 	case b.market != nil:
 		return cause{}, false
-	case len(b.out.Terms.GetEndpoints()) == 0 && slices.ContainsFunc(slices.Collect(maps.Values(b.endpoints)), func(t *tail) bool { return t.low.p99 > 0 }):
+	case len(b.out.Terms.GetEndpoints()) == 0 && slices.ContainsFunc(slices.Collect(maps.Values(b.endpoints)), func(t *tail.Tail) bool { return t.Low.P99 > 0 }):
 		return cause{"cutoff", "", "Baseline's p99 is too short to leave any time. Set a cutoff with allow_slower_p99 to wait longer."}, true
 	}
-	return cause{"traffic", "", fmt.Sprintf("This leader has not seen enough requests yet: a cutoff needs %d from one endpoint.", windowSamples)}, true
+	return cause{"traffic", "", fmt.Sprintf("This leader has not seen enough requests yet: a cutoff needs %d from one endpoint.", tail.Samples)}, true
 }
 
 // sampleCauses returns what prices keep requests from the plan for, in shares of all requests and by zone.

@@ -10,6 +10,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/client/choose"
 	"github.com/lanternfeed/ebb/internal/control/meter"
+	"github.com/lanternfeed/ebb/internal/control/tail"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -102,15 +103,15 @@ func (t *frontEndTest) unfinished() bool { return t.owed > 0 || len(t.awaited) >
 
 // notice returns how long a period should be, and whether baseline has slowed since the
 // last one. It looks only at endpoints that get extra work.
-func (t *frontEndTest) notice(elapsed time.Duration, endpoints map[string]*tail) (length time.Duration, slower bool) {
+func (t *frontEndTest) notice(elapsed time.Duration, endpoints map[string]*tail.Tail) (length time.Duration, slower bool) {
 	maps.DeleteFunc(t.medians, func(name string, _ time.Duration) bool { return endpoints[name] == nil })
 	length = periodShortest
 	for name, e := range endpoints {
-		if e.present.p50 > 0 && e.wait.Count() > 0 {
-			length = max(length, min(periodP99s*e.low.p99, periodLongest))
-			was := cmp.Or(t.medians[name], e.present.p50)
-			t.medians[name] = min(was, e.present.p50+time.Duration(float64(was-e.present.p50)*fade(elapsed, signMemory)))
-			slower = slower || float64(e.present.p50) > signRatio*float64(was)
+		if e.Present.P50 > 0 && e.Wait.Count() > 0 {
+			length = max(length, min(periodP99s*e.Low.P99, periodLongest))
+			was := cmp.Or(t.medians[name], e.Present.P50)
+			t.medians[name] = min(was, e.Present.P50+time.Duration(float64(was-e.Present.P50)*fade(elapsed, signMemory)))
+			slower = slower || float64(e.Present.P50) > signRatio*float64(was)
 		}
 	}
 	return length, slower

@@ -10,6 +10,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/base/spelling"
 	"github.com/lanternfeed/ebb/internal/control/market"
+	"github.com/lanternfeed/ebb/internal/control/tail"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -36,8 +37,8 @@ func (b *Brain) InForce(now mono.Time, serial uint64) {
 	}
 	h.recent = true
 	for _, e := range h.saved.Terms.Endpoints {
-		if t := b.endpoints[e.Name]; t != nil && t.low.p99 == 0 && len(t.past) > 0 {
-			t.low, t.paceMargin = t.past[0].shape, e.PaceMargin
+		if t := b.endpoints[e.Name]; t != nil {
+			t.TrustRestored(e.PaceMargin)
 		}
 	}
 	b.command(now, false)
@@ -54,7 +55,7 @@ func (b *Brain) save(now mono.Time) *pb.PolicyState {
 		s.Pools = append(s.Pools, &pb.SavedPool{Name: p.Name, Share: p.share, CutBy: p.cutBy})
 	}
 	for _, name := range slices.Sorted(maps.Keys(b.endpoints)) {
-		if saved := b.endpoints[name].save(now, name); saved != nil {
+		if saved := b.endpoints[name].Save(now, name); saved != nil {
 			s.Tails = append(s.Tails, saved)
 		}
 	}
@@ -92,7 +93,7 @@ func (b *Brain) restore(now mono.Time, s *pb.PolicyState) {
 	for _, saved := range s.Tails {
 		if b.endpoints[saved.Endpoint] == nil { // Of several, the least comes first.
 			median := time.Duration(named(s.Terms.Endpoints, saved.Endpoint).GetMedianUs()) * time.Microsecond
-			b.endpoints[saved.Endpoint] = restoreTail(now, saved, median)
+			b.endpoints[saved.Endpoint] = tail.Restore(now, saved, median)
 		}
 	}
 	for _, p := range b.plans {

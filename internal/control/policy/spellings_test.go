@@ -5,6 +5,7 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/control/meter"
+	"github.com/lanternfeed/ebb/internal/control/tail"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -26,7 +27,7 @@ func TestSpellingsOfAnEndpointShareOneCutoffAndOneRow(t *testing.T) {
 		}
 	}
 	// No spelling has enough requests for a cutoff of its own.
-	for range windowSamples - 1 {
+	for range tail.Samples - 1 {
 		r := &pb.ClientReport{Requests: 3}
 		for _, name := range names {
 			r.Endpoints = append(r.Endpoints, &pb.EndpointReport{Name: name, Baseline: baseline.Proto()})

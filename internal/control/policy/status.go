@@ -35,9 +35,9 @@ func (b *Brain) Status(now mono.Time) *pb.PolicyStatus {
 	for _, name := range slices.Sorted(maps.Keys(b.endpoints)) {
 		t := b.endpoints[name]
 		s.Endpoints = append(s.Endpoints, &pb.EndpointStatus{
-			Name: name, BaselineP50Ms: millis(t.present.p50), BaselineP99Ms: millis(t.present.p99),
+			Name: name, BaselineP50Ms: millis(t.Present.P50), BaselineP99Ms: millis(t.Present.P99),
 			CutoffMs:       float64(named(b.out.Terms.GetEndpoints(), name).GetCutoffUs()) / 1e3,
-			AddedWaitP50Ms: millis(t.wait.Quantile(0.5)), AddedWaitP99Ms: millis(t.wait.Quantile(0.99)),
+			AddedWaitP50Ms: millis(t.Wait.Quantile(0.5)), AddedWaitP99Ms: millis(t.Wait.Quantile(0.99)),
 		})
 	}
 	for _, p := range b.pools {

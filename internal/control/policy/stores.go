@@ -79,8 +79,8 @@ func (s *storeState) learn(elapsed time.Duration, r *pb.StoreReport) {
 // readersSpan is the lowest of the endpoints that read a store, or zero.
 func (b *Brain) readersSpan(p *pool) (least time.Duration) {
 	for name := range p.store.readers {
-		if t := b.endpoints[name]; t != nil && t.low.p99 > 0 {
-			span := window.Span(t.low.p50, t.low.p99)
+		if t := b.endpoints[name]; t != nil && t.Low.P99 > 0 {
+			span := window.Span(t.Low.P50, t.Low.P99)
 			least = min(cmp.Or(least, span), span)
 		}
 	}

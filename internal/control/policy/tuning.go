@@ -5,6 +5,7 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/client/choose"
 	"github.com/lanternfeed/ebb/internal/control/census"
+	"github.com/lanternfeed/ebb/internal/control/tail"
 )
 
 // Every constant of the leader's policy, with its reason. The client's are in
@@ -97,7 +98,7 @@ const (
 	// idleAfter is how long after the last request status and explain say that there is no traffic.
 	idleAfter = 10 * time.Second
 	// forgetAfter drops an endpoint or a segment that has had no traffic.
-	forgetAfter = 10 * time.Minute
+	forgetAfter = tail.ForgetAfter
 	// endpointIdle is when an endpoint with no traffic may lose its place to another.
 	endpointIdle = time.Minute
 
@@ -143,46 +144,8 @@ const (
 	outageShadow = 2 * time.Second
 )
 
-// The cutoff.
-const (
-	// timerSlack is how late a Go timer fires in an idle process.
-	timerSlack = time.Millisecond
-	// A window is as long as those that the promise is judged in, or has windowSamples if
-	// that takes longer. It is made of batches, and remembered for rememberedWindows lengths.
-	windowSpan, windowSamples = 5 * time.Second, 200
-	batchSpan, batchSamples   = 50 * time.Millisecond, 20
-	rememberedWindows         = 12
-	// An endpoint's p99 counts for firstTrust at first, and in full after firstWindows lengths.
-	firstTrust, firstWindows = 0.6, 4
-	// A window's p99 is taken as if it had spareSlow fewer slow requests, which matters in thin traffic.
-	spareSlow = 3
-	// In heavy traffic all windows are alike, so the least is held to presentShare of the present one.
-	presentShare = 0.95
-	// A rise is followed once every window that ended within lastingRise has it.
-	lastingRise = 2500 * time.Millisecond
-	// Where hosts have got busier, p99 rises with the median to risePower, which is how clients follow it down again.
-	// It rises by no more than their idle time has fallen beyond idleBand, which is chance. That time counts as at least leastIdle.
-	risePower, idleBand, leastIdle = 1.6, 1.1, 0.1
-	// The floor is the floorQuantile of baseline's times for their size. A fall in it shows after floorHolds, once the cutoff has followed.
-	floorQuantile, floorHolds = 0.01, 1500 * time.Millisecond
-	// The latest requests are those of latestSpan, and at least latestSamples. Their body
-	// counts at bodySigmas and fallBand over its estimate, since chance alone moves it that far.
-	// The cutoff falls with it to fallPower: the news is half a second old, and the fall goes on.
-	latestSpan, latestSamples       = 240 * time.Millisecond, 100
-	bodySigmas, fallBand, fallPower = 1, 1.02, 2
-	// Any run of recent requests also bounds p99, at p99Sigmas over its own.
-	p99Sigmas = 2
-	// unseenFall is how far load can fall before any of that shows. A queue then shrinks by
-	// busy/(1-busy) times as much, and the cutoff leaves room for that, up to mostUnseen.
-	// It trades harvest for how steep a fall the promise survives: see journal/falling-tail.md.
-	unseenFall, mostUnseen = 0.015, 0.25
-	// Where all but quickestShare of baselines take over floorShare of the cutoff, a reply waits
-	// no longer than the median one would.
-	quickestShare, floorShare = 0.02, 0.4
-
-	// shardTailMemory is for finding shards whose own p99 is under the cutoff.
-	shardTailMemory = 10 * time.Second
-)
+// shardTailMemory is for finding shards whose own p99 is under the cutoff. Package tail has the cutoff's other constants.
+const shardTailMemory = 10 * time.Second
 
 // The test for harm at a pool's gates.
 const (

@@ -1,4 +1,6 @@
-package policy
+// Package tail finds how long a reply may be held, from baseline's recent times. The leader
+// applies it to the whole fleet, and each dispatcher to its own cell.
+package tail
 
 import (
 	"cmp"
@@ -12,7 +14,7 @@ import (
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
-// tail follows one endpoint's baseline completion times, to find a p99 that the next
+// Tail follows one endpoint's baseline completion times, to find a p99 that the next
 // five seconds will not be under.
 //
 // It takes the calmest window of the last minute, and moves it as baseline has moved
@@ -22,18 +24,24 @@ import (
 // The least of many windows allows for chance and for bursts, at any rate of traffic. A
 // rise of the tail alone is followed only as old windows are forgotten, because clients
 // could not see it end: a few requests show that the median fell, and hundreds that p99 did.
-type tail struct {
+type Tail struct {
+	// LeastWindow is the fewest requests of a whole window, if that is more than Samples.
+	LeastWindow float64
+
 	open    tailBatch
 	batches []tailBatch  // the present window, oldest first
 	past    []pastWindow // oldest first
-	seen    mono.Time
-	// known rises to 1 as the first windows pass.
-	known float64
+	// Seen is the time of the last report.
+	Seen mono.Time
+	// Known rises to 1 as the first windows pass.
+	Known float64
 
-	present shape
-	wait    meter.Sketch
-	// low is what the cutoff comes from, or zero if there is nothing yet.
-	low        shape
+	// Present and Wait, which is how long replies were held, are of the present window.
+	Present Shape
+	Wait    meter.Sketch
+	// Low is what the cutoff comes from, or zero if there is nothing yet.
+	Low        Shape
+	calm       time.Duration // Low's p99, without the fall of the latest requests' body
 	paceMargin float64
 	floor      time.Duration
 	quickest   time.Duration // of the present window, at quickestShare
@@ -46,22 +54,23 @@ type tailBatch struct {
 	idle float64
 }
 
-// shape sums up a window. body is a mean of its slower half, short of the tail.
-type shape struct{ p50, body, p99 time.Duration }
+// Shape sums up a window. body is a mean of its slower half, short of the tail.
+type Shape struct{ P50, body, P99 time.Duration }
 
 type pastWindow struct {
-	shape
+	Shape
 	ended mono.Time
 	floor time.Duration
 	idle  float64
 }
 
-func (t *tail) learn(now mono.Time, r *pb.EndpointReport) (measured bool) {
-	t.seen = now
+// Learn takes a report. busy is baseline's use of its busiest pool.
+func (t *Tail) Learn(now mono.Time, r *pb.EndpointReport, busy float64) (measured bool) {
+	t.Seen, t.open.idle = now, max(1-busy, leastIdle)
 	t.open.baseline.MergeProto(r.Baseline)
 	t.open.perSize.MergeProto(r.PerSize)
 	t.open.wait.MergeProto(r.AddedWait)
-	elapsed := step
+	elapsed := pastEvery
 	if len(t.batches) > 0 {
 		elapsed = now.Sub(t.batches[len(t.batches)-1].closed)
 	}
@@ -69,28 +78,37 @@ func (t *tail) learn(now mono.Time, r *pb.EndpointReport) (measured bool) {
 		return false
 	}
 	t.open.closed = now
-	t.batches = slices.DeleteFunc(append(t.batches, t.open), func(b tailBatch) bool { return now.Sub(b.closed) > forgetAfter })
+	t.batches = slices.DeleteFunc(append(t.batches, t.open), func(b tailBatch) bool { return now.Sub(b.closed) > ForgetAfter })
 	t.open = tailBatch{}
 	t.measure(now, elapsed)
 	return true
 }
 
-func (t *tail) measure(now mono.Time, elapsed time.Duration) {
+// Requests is how many the present window has.
+func (t *Tail) Requests() float64 {
+	n := t.open.baseline.Count()
+	for i := range t.batches {
+		n += t.batches[i].baseline.Count()
+	}
+	return n
+}
+
+func (t *Tail) measure(now mono.Time, elapsed time.Duration) {
 	window, latest, whole := t.widen(now)
-	length := max(now.Sub(t.batches[0].closed), windowSpan)
+	length := max(now.Sub(t.batches[0].closed), Span)
 	t.past = slices.DeleteFunc(t.past, func(w pastWindow) bool { return now.Sub(w.ended) > rememberedWindows*length })
-	t.present = shape{window.Quantile(0.5), bodyOf(&window, 0), window.Quantile(0.99)}
-	if window.Count() < windowSamples {
+	t.Present = Shape{window.Quantile(0.5), bodyOf(&window, 0), window.Quantile(0.99)}
+	if window.Count() < Samples {
 		if len(t.past) == 0 {
-			t.low = shape{}
+			t.Low = Shape{}
 		}
 		return
 	}
-	t.known = min(t.known+min(elapsed, length).Seconds()/(firstWindows*length.Seconds()), 1)
-	newest := t.present
-	newest.p99 = window.Quantile(0.99 - spareSlow/window.Count())
+	t.Known = min(t.Known+min(elapsed, length).Seconds()/(firstWindows*length.Seconds()), 1)
+	newest := t.Present
+	newest.P99 = window.Quantile(0.99 - spareSlow/window.Count())
 	t.floor = t.presentFloor()
-	if whole && (len(t.past) == 0 || now.Sub(t.past[len(t.past)-1].ended) >= step) {
+	if whole && (len(t.past) == 0 || now.Sub(t.past[len(t.past)-1].ended) >= pastEvery) {
 		t.past = append(t.past, pastWindow{newest, now, t.floor, t.idle()})
 	}
 	for _, w := range t.past {
@@ -99,32 +117,33 @@ func (t *tail) measure(now mono.Time, elapsed time.Duration) {
 		}
 	}
 	calm, _ := t.calmest(now, newest)
-	calm.p99 = min(calm.p99, scale(newest.p99, presentShare))
+	calm.P99 = min(calm.P99, scale(newest.P99, presentShare))
+	t.calm = min(calm.P99, latest.P99)
 	fall := min(fallBand*float64(latest.body)/float64(min(calm.body, newest.body)), 1)
-	t.low = shape{
-		p50: min(scale(calm.p50, fall), newest.p50), body: scale(calm.body, fall),
-		p99: min(scale(calm.p99, math.Pow(fall, fallPower)), latest.p99),
+	t.Low = Shape{
+		P50: min(scale(calm.P50, fall), newest.P50), body: scale(calm.body, fall),
+		P99: min(scale(calm.P99, math.Pow(fall, fallPower)), latest.P99),
 	}
 	t.paceMargin, t.quickest = choose.PaceMargin(window.Quantile), window.Quantile(quickestShare)
 }
 
 // widen merges batches back from now until they make a whole window, and drops the rest.
 // latest has upper bounds on the body and the p99 of the most recent requests.
-func (t *tail) widen(now mono.Time) (window meter.Sketch, latest shape, whole bool) {
-	t.wait, latest.p99 = meter.Sketch{}, math.MaxInt64
+func (t *Tail) widen(now mono.Time) (window meter.Sketch, latest Shape, whole bool) {
+	t.Wait, latest.P99 = meter.Sketch{}, math.MaxInt64
 	for i, batch := range slices.Backward(t.batches) {
 		age := now.Sub(batch.closed)
 		if latest.body == 0 && window.Count() >= latestSamples && age >= latestSpan {
 			latest.body = bodyOf(&window, bodySigmas)
 		}
-		if window.Count() >= windowSamples && age >= windowSpan {
+		if window.Count() >= max(Samples, t.LeastWindow) && age >= Span {
 			t.batches = slices.Delete(t.batches, 0, i)
 			return window, latest, true
 		}
 		window.Merge(&batch.baseline)
-		t.wait.Merge(&batch.wait)
+		t.Wait.Merge(&batch.wait)
 		if window.Count()/100 >= p99Sigmas*p99Sigmas { // or the bound would lie beyond the slowest request
-			latest.p99 = min(latest.p99, quantileBound(&window, 0.99, p99Sigmas))
+			latest.P99 = min(latest.P99, quantileBound(&window, 0.99, p99Sigmas))
 		}
 	}
 	if latest.body == 0 {
@@ -135,16 +154,16 @@ func (t *tail) widen(now mono.Time) (window meter.Sketch, latest shape, whole bo
 
 // calmest returns the window with the least p99, once each is raised by what the median
 // has gained since, and when it ended. A gain counts if it has lasted for lastingRise.
-func (t *tail) calmest(now mono.Time, newest shape) (calm shape, ended mono.Time) {
-	median, idle := newest.p50, t.idle()
+func (t *Tail) calmest(now mono.Time, newest Shape) (calm Shape, ended mono.Time) {
+	median, idle := newest.P50, t.idle()
 	for _, w := range t.past {
 		if now.Sub(w.ended) <= lastingRise {
-			median = min(median, w.p50)
+			median = min(median, w.P50)
 		}
 	}
 	calm, ended = newest, now
 	for _, w := range t.past {
-		if raised := w.raisedTo(median, idle); raised.p99 < calm.p99 {
+		if raised := w.raisedTo(median, idle); raised.P99 < calm.P99 {
 			calm, ended = raised, w.ended
 		}
 	}
@@ -153,24 +172,24 @@ func (t *tail) calmest(now mono.Time, newest shape) (calm shape, ended mono.Time
 
 // raisedTo returns the window as it would be with a longer median. A delay adds the same to every request. A fuller
 // queue lengthens the tail more, but only baseline's own load counts for that, or the cutoff would follow plans' harm.
-func (w pastWindow) raisedTo(median time.Duration, idle float64) shape {
-	rise, times, fuller := max(median-w.p50, 0), ratio(float64(median), float64(w.p50)), ratio(w.idle, idle*idleBand)
-	return shape{
-		p50:  w.p50 + rise,
+func (w pastWindow) raisedTo(median time.Duration, idle float64) Shape {
+	rise, times, fuller := max(median-w.P50, 0), float64(median)/float64(max(w.P50, 1)), w.idle/(max(idle, leastIdle)*idleBand)
+	return Shape{
+		P50:  w.P50 + rise,
 		body: max(w.body+rise, scale(w.body, min(times, fuller))),
-		p99:  max(w.p99+rise, scale(w.p99, min(math.Pow(times, risePower), fuller))),
+		P99:  max(w.P99+rise, scale(w.P99, min(math.Pow(times, risePower), fuller))),
 	}
 }
 
 // idle is what baseline left at the start or the end of the present window, whichever is more.
-func (t *tail) idle() float64 {
+func (t *Tail) idle() float64 {
 	if len(t.batches) == 0 {
 		return 0
 	}
 	return max(t.batches[0].idle, t.batches[len(t.batches)-1].idle)
 }
 
-func (t *tail) presentFloor() time.Duration {
+func (t *Tail) presentFloor() time.Duration {
 	var perSize meter.Sketch
 	for i := range t.batches {
 		perSize.Merge(&t.batches[i].perSize)
@@ -196,26 +215,33 @@ func quantileBound(s *meter.Sketch, q, sigmas float64) time.Duration {
 
 func scale(d time.Duration, by float64) time.Duration { return time.Duration(float64(d) * by) }
 
-// save returns what a successor needs, or nil if there is no cutoff yet.
-func (t *tail) save(now mono.Time, endpoint string) *pb.SavedTail {
-	if t.low.p99 == 0 {
+// Save returns what a successor needs, or nil if there is no cutoff yet.
+func (t *Tail) Save(now mono.Time, endpoint string) *pb.SavedTail {
+	if t.Low.P99 == 0 {
 		return nil
 	}
-	calm, ended := t.calmest(now, t.present)
+	calm, ended := t.calmest(now, t.Present)
 	return &pb.SavedTail{
-		Endpoint: endpoint, AgeMs: now.Sub(ended).Milliseconds(), Unknown: 1 - t.known,
-		P50Us: calm.p50.Microseconds(), BodyUs: calm.body.Microseconds(), P99Us: calm.p99.Microseconds(),
+		Endpoint: endpoint, AgeMs: now.Sub(ended).Milliseconds(), Unknown: 1 - t.Known,
+		P50Us: calm.P50.Microseconds(), BodyUs: calm.body.Microseconds(), P99Us: calm.P99.Microseconds(),
 	}
 }
 
-// restoreTail remembers a predecessor's calmest window. That can only shorten a cutoff,
+// Restore remembers a predecessor's calmest window. That can only shorten a cutoff,
 // so it is safe at any age. median stands in where only a p99 was saved.
-func restoreTail(now mono.Time, s *pb.SavedTail, median time.Duration) *tail {
+func Restore(now mono.Time, s *pb.SavedTail, median time.Duration) *Tail {
 	us := func(n int64) time.Duration { return max(time.Duration(n)*time.Microsecond, 0) }
 	p50 := cmp.Or(us(s.P50Us), median, us(s.P99Us))
-	calm := shape{p50, cmp.Or(us(s.BodyUs), p50), us(s.P99Us)}
-	return &tail{
-		seen: now, known: 1 - s.Unknown, present: calm,
-		past: []pastWindow{{shape: calm, ended: now.Add(-time.Duration(s.AgeMs) * time.Millisecond)}},
+	calm := Shape{p50, cmp.Or(us(s.BodyUs), p50), us(s.P99Us)}
+	return &Tail{
+		Seen: now, Known: 1 - s.Unknown, Present: calm,
+		past: []pastWindow{{Shape: calm, ended: now.Add(-time.Duration(s.AgeMs) * time.Millisecond)}},
+	}
+}
+
+// TrustRestored makes a predecessor's window the source of the cutoff, until there is a fresh one.
+func (t *Tail) TrustRestored(paceMargin float64) {
+	if t.Low.P99 == 0 && len(t.past) > 0 {
+		t.Low, t.paceMargin = t.past[0].Shape, paceMargin
 	}
 }
