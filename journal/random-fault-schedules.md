@@ -59,3 +59,19 @@ Calls that a host had not yet read when it died were never reset (1135). A proce
 The same 2,000 schedules (`--random-faults 2000 --seed 8000000 --pairs 1`) kept every promise at 7e15942. They did again after later fixes: the first 1,000 at 42a7fa2, the next 500 at 456e11f, and the last 500 at 41e8f0c.
 So did all 48 files of `scenarios` and `bench/scenarios`, and the seeds 5169, 930494, 930606, 930856 and 930909, at 7e15942, 42a7fa2 and 41e8f0c.
 The simulator models neither guard, nor stolen time, so this shows nothing about them.
+
+## With everyday troubles and a cutoff for each cell
+
+Each row is `ebb lab sim SCENARIO --random-faults N --seed SEED --pairs 1`, on seeds that [the fix](a-cutoff-for-each-cell.md) had not seen.
+
+| Scenario | Seed | Kept every promise | Failed in a zone's crash | Failed otherwise |
+|---|---|---|---|---|
+| `steady --hosts 12` | 12200000 | 599 of 600 | | 12200376, by one reply of 20 at the run's very end |
+| `deep-rich --hosts 12` | 12220000 | 400 of 400 | | |
+| `off-peak --hosts 12` | 12230000 | 400 of 400 | | |
+| `tight-cap --hosts 12` | 12240000 | 200 of 200 | | |
+| `no-hints --hosts 12` | 12250000 | 200 of 200 | | |
+| `lopsided-replicas --hosts 75` | 12260000 | 16 of 16 | | |
+| `ordinary-day --hosts 19 --shards 1` | 12210000 | 192 of 200 | 5 | 12210024, 12210138 and 12210151, in a calmer zone, by 1.8 to 2.8% |
+
+The four in the last column are kept in `bench/scenarios`. Their causes have not been traced.
