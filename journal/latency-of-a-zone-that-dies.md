@@ -19,7 +19,7 @@ These are three pooled pairs of `ebb lab sim zone-loss --pairs 3 --duration 50`,
 | 1.3 s | 8,061 | no limit | no limit | no limit |
 
 - **Gate 1** fails whenever some L is between 100 times the two means, or a little more, as ordinary slow requests add about 0.2%. Here that is about one time of crash in two. Every millisecond of mean wait adds about a tenth to that chance, so only a system that never waits for a plan is safe.
-- **Gate 2** is of replies that are labeled baseline. The checker put every request that is not labeled enhanced there, the lost ones too, while coverage halves the number that they are divided by. With no added wait at all, the control's 91 would still be 0.92% by themselves.
+- **Gate 2** is of replies that are labeled baseline. The checker puts every request that is not labeled enhanced there, the lost ones too, while coverage halves the number that they are divided by. With no added wait at all, the control's 91 would still be 0.92% by themselves.
 
 In `ebb lab sim ordinary-day --hosts 19 --shards 1 --random-faults 200 --seed 9500000 --pairs 1`, 17 schedules failed, by 1.00 to 1.97%. The worst window of each holds the instant of a zone's crash.
 
@@ -34,8 +34,8 @@ In `ebb lab sim ordinary-day --hosts 19 --shards 1 --random-faults 200 --seed 95
 
 Neither the system nor the gate was changed. [The guarantees](../docs/guarantees.md#where-they-end) state the limit.
 
-## A correction to gate 2
+## A change to gate 2 that was not made
 
-The lab's specification defines gate 2 as the "p99 of replies labeled baseline, fallbacks included". A request that got no reply has no label, so the checker no longer counts it there.
-It is still infinitely slow in gate 1, where "every scheduled request counts". A baseline reply that comes after the timeout still counts in both.
-This does not remove the limit, since gate 1 fails by itself for some times of the crash.
+The lab's specification defines gate 2 as the "p99 of replies labeled baseline, fallbacks included". A request that got no reply has no label, so one could leave it out.
+But the specification also says that every scheduled request counts, and that a failure is infinite. The checker keeps the stricter reading.
+The looser one would not remove the limit, since gate 1 fails by itself for some times of the crash.

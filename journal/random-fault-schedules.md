@@ -63,6 +63,7 @@ The simulator models neither guard, nor stolen time, so this shows nothing about
 ## With everyday troubles and a cutoff for each cell
 
 Each row is `ebb lab sim SCENARIO --random-faults N --seed SEED --pairs 1`, on seeds that [the fix](a-cutoff-for-each-cell.md) had not seen.
+This sweep, and the runs for that fix, used [a looser gate 2](latency-of-a-zone-that-dies.md#a-change-to-gate-2-that-was-not-made) that was not kept. More schedules may fail the real one where a front end is killed.
 
 | Scenario | Seed | Kept every promise | Failed in a zone's crash | Failed otherwise |
 |---|---|---|---|---|

@@ -10,7 +10,6 @@ What was put back passed 10 runs of 10, and 10 more with the race detector. The 
 |---|---|
 | `TestTheCellsCutoffFollowsItsOwnP99` | It demanded no cutoff after 1,000 requests, which was [the bug](a-cutoff-for-each-cell.md). It now demands a safe one after 150. |
 | `TestANewDispatcherTakesOverFromItsClientsAndStopsNoPlan` | Every cell now has a cutoff at once, so it checks that the value is the predecessor's. |
-| Gate 2 in `lab/check` | A request with no reply [counts only in gate 1](latency-of-a-zone-that-dies.md#a-correction-to-gate-2). This is less strict than before. |
 
 ## Weaker, and the old check fails
 
