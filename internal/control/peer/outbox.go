@@ -231,7 +231,7 @@ func (o *outbox) wakeLocked(c *call, now time.Time) {
 		return
 	}
 	if len(o.due) == 0 {
-		time.AfterFunc(paceEvery, o.wakeDue)
+		time.AfterFunc(o.pace.every(now), o.wakeDue)
 	}
 	o.due = append(o.due, c)
 }
@@ -240,13 +240,14 @@ func (o *outbox) wakeLocked(c *call, now time.Time) {
 func (o *outbox) wakeDue() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	turn := o.due[:o.pace.turn(time.Now(), len(o.due))]
+	now := time.Now()
+	turn := o.due[:o.pace.turn(now, len(o.due))]
 	for _, c := range turn {
 		c.wake.Raise()
 	}
 	clear(turn)
 	if o.due = o.due[len(turn):]; len(o.due) > 0 {
-		time.AfterFunc(paceEvery, o.wakeDue)
+		time.AfterFunc(o.pace.every(now), o.wakeDue)
 	}
 }
 

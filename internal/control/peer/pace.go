@@ -8,16 +8,17 @@ import (
 const (
 	// awayAfter is how long a call of Record lasts before a backlog is expected.
 	awayAfter = time.Second
-	// paceEvery is the time between two turns of a client that is catching up.
-	paceEvery = 20 * time.Millisecond
+	// paceEvery is the time between two turns of a client that is catching up. They come sooner
+	// where clearing a backlog would otherwise wake over clearingTurn callers for each core at once.
+	paceEvery, clearingTurn = 20 * time.Millisecond, 100
 	// Each second it wakes leastPace callers, paceOverUsual times its usual number, or
 	// as many as wait, whichever is most. The first clears ten minutes of 18 records/s in about 20 s.
 	leastPace     = 400
 	paceOverUsual = 4
 	// After a long outage it goes faster, to clear the likely backlog in clearIn. But
-	// baseline comes first, so that asks for at most clearingPace for each core, a tenth of it.
+	// baseline comes first, so that asks for at most clearingPace for each core, a tenth of it at 6 µs a record (bench/records).
 	clearIn      = 25 * time.Second
-	clearingPace = 5000
+	clearingPace = 15_000
 	// A backlog that lasts for lateAfter was larger than likely, and that of a client with no
 	// usual number may be any size. The pace then doubles every hurryEvery, up to the same bound.
 	lateAfter, hurryEvery = 22 * time.Second, 500 * time.Millisecond
@@ -38,7 +39,7 @@ type pace struct {
 	unanswered, leftAt time.Time
 	awayFrom           time.Time
 	awayAt             time.Time
-	until              time.Time
+	until, turnAt      time.Time
 }
 
 // gaveUp notes a call that has left with no answer. Its caller may try again, however late.
@@ -73,17 +74,27 @@ func (p *pace) free(now time.Time) bool {
 	return true
 }
 
-// turn is how many of the waiting callers may be woken now.
-func (p *pace) turn(now time.Time, waiting int) int {
+// clearing is how many callers a second it takes to clear the backlog in time.
+func (p *pace) clearing(now time.Time) float64 {
 	usual, outage := p.recent/usualOver.Seconds(), p.awayAt.Sub(p.awayFrom)
 	late := now.Sub(p.awayAt)
 	if p.recent > 0 {
 		late -= lateAfter
 	}
 	hurry := leastPace * math.Exp2(late.Seconds()/hurryEvery.Seconds())
-	clearing := min(max(usual*outage.Seconds()/clearIn.Seconds(), hurry), clearingPace*float64(max(p.cores, 1)))
-	rate := max(leastPace, paceOverUsual*usual, float64(waiting), clearing)
-	most := rate * math.Exp2(now.Sub(p.awayAt).Seconds()/paceDoublesIn.Seconds()) * paceEvery.Seconds()
+	return min(max(usual*outage.Seconds()/clearIn.Seconds(), hurry), clearingPace*float64(max(p.cores, 1)))
+}
+
+// every is the time between two turns.
+func (p *pace) every(now time.Time) time.Duration {
+	return time.Duration(min(float64(paceEvery), float64(clearingTurn*max(p.cores, 1))/p.clearing(now)*float64(time.Second)))
+}
+
+// turn is how many of the waiting callers may be woken now.
+func (p *pace) turn(now time.Time, waiting int) int {
+	rate := max(leastPace, paceOverUsual*p.recent/usualOver.Seconds(), float64(waiting), p.clearing(now))
+	most := rate * math.Exp2(now.Sub(p.awayAt).Seconds()/paceDoublesIn.Seconds()) * min(now.Sub(p.turnAt), paceEvery).Seconds()
+	p.turnAt = now
 	if float64(waiting) <= most {
 		return waiting
 	}

@@ -8,7 +8,7 @@ import (
 // drain returns how long a backlog takes when so many callers share it, and its largest turn.
 func drain(p *pace, now time.Time, backlog, callers int) (took time.Duration, largest int) {
 	for backlog > 0 {
-		took += paceEvery
+		took += p.every(now.Add(took))
 		n := p.turn(now.Add(took), min(backlog, callers))
 		backlog, largest = backlog-n, max(largest, n)
 	}
@@ -143,12 +143,10 @@ func TestEveryBacklogThatATenthOfTheCoresCanClearTakesUnder30Seconds(t *testing.
 	}
 }
 
-// This test is expected to fail. See journal/bugs/bug-backlog-late-or-unpaced.md.
 func TestHalfAMillionRecordsTakeUnder30SecondsOnOneCore(t *testing.T) {
 	p, now := running(t, 1000)
 	p.waited(now.Add(10*time.Minute), now)
-	if took, _ := drain(p, now.Add(10*time.Minute), 500_000, 128); took > 30*time.Second {
-		t.Skip("expected to fail: that takes more of the core than baseline can spare")
+	if took, largest := drain(p, now.Add(10*time.Minute), 500_000, 128); took > 30*time.Second || largest > 200 {
+		t.Errorf("the backlog took %v, in turns of up to %d", took, largest)
 	}
-	t.Error("the limit is gone: make this an ordinary test, and change the documents")
 }
