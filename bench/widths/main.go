@@ -36,7 +36,7 @@ func main() {
 	}
 	running.Wait()
 	w := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(w, "Intervals that hold the truth, their width over a plain comparison's, and the mean error in margins.")
+	fmt.Fprintln(w, "Intervals that hold the truth (and a plain comparison's), their width over a plain comparison's, and the mean error in margins.")
 	fmt.Fprint(w, "\tnormal\tclicks 10%\tclicks 1%\twatch time\tspend\tvery skewed spend")
 	for i, s := range services {
 		fmt.Fprint(w, "\n", s.Name)
@@ -45,7 +45,7 @@ func main() {
 				fmt.Fprint(w, "\ttoo little data")
 				continue
 			}
-			fmt.Fprintf(w, "\t%.1f%%, %.2f, %+.2f", 100*v.Coverage(), v.Width(), v.Bias())
+			fmt.Fprintf(w, "\t%.1f%% (%d%%), %.2f, %+.2f", 100*v.Coverage(), 100*v.PlainHeld/v.Given, v.Width(), v.Bias())
 		}
 	}
 	fmt.Fprintln(w)

@@ -19,8 +19,8 @@ func TestWithNoHintsIntervalsHoldAndAreAsNarrowAsAPlainComparisons(t *testing.T)
 				v.Add(seed, s.Serve(seed, 3000), upliftest.Normal(), 0.3)
 			}
 			t.Logf("%.3f held, %.2f times as wide, off by %.2f margins", v.Coverage(), v.Width(), v.Bias())
-			// Where sizes differ the price chooses by size, and a plain comparison is no measure.
-			if !(v.Coverage() >= 0.93) || math.Abs(v.Bias()) > 0.1 || s.SizeSigma == 0 && v.Width() > 1.3 {
+			// With no doubt left the price chooses by size, and a plain comparison is no measure; see bench/overlap.
+			if !(v.Coverage() >= 0.93) || math.Abs(v.Bias()) > 0.1 || (s.SizeSigma == 0 || s.Doubt > 0) && v.Width() > 1.3 {
 				t.Fail()
 			}
 		})

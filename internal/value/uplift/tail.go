@@ -11,6 +11,7 @@ const (
 	leastRoom, mostRoom = 6, 40
 	// Once each arm has manyInArm outcomes other than zero, and both have manyInAll, a moderate tail has mostly
 	// been seen. The room is then for roomOfMany times the square of that variance, if that is less.
+	// The smaller arm must also expect one of the other's largest outcomes, whose rate is about one over the kurtosis.
 	manyInArm, manyInAll, roomOfMany, leastRoomOfMany = 100, 300, 0.7, 3
 )
 
@@ -53,7 +54,7 @@ func (a *arms) unseen() float64 {
 	lent := larger.jump() * math.Sqrt(smaller.louder(larger)) / smaller.effective()
 	spread := max(smaller.spread(), larger.spread())
 	margin := room(spread, own, lent)
-	if few, many := smaller.events(), larger.events(); min(few, many) >= manyInArm && few+many >= manyInAll {
+	if few, many := smaller.events(), larger.events(); min(few, many) >= manyInArm && few+many >= manyInAll && smaller.effective() >= larger.kurtosis() {
 		margin = min(margin, roomFor(max(roomOfMany*spread*spread, leastRoomOfMany), own, lent))
 	}
 	return margin

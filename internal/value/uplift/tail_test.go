@@ -32,6 +32,15 @@ func TestIntervalsHoldTheTruthForVerySkewedOutcomes(t *testing.T) {
 	}
 }
 
+func TestIntervalsHoldTheTruthWhereALargeArmMayHaveHadNoWindfall(t *testing.T) {
+	slowtest.Sweep(t)
+	t.Parallel()
+	trial := upliftest.Trial{Outcome: upliftest.Windfalls(0.002), Requests: 50_000, Holdout: 0.02, Factor: 0.1}
+	if given, held := trial.Repeat(400); held < 372 {
+		t.Errorf("%d of %d intervals hold the truth", held, given)
+	}
+}
+
 func TestIntervalsHoldTheTruthForAStickyHoldoutOfUnequalUsers(t *testing.T) {
 	slowtest.Sweep(t)
 	t.Parallel()

@@ -132,6 +132,8 @@ type Verdict struct {
 	Given, Held int
 	// Margins sums theirs, and PlainMargins those of a two-sample comparison of a plan's replies with all baseline replies.
 	Margins, PlainMargins float64
+	// PlainHeld counts that comparison's intervals that held the truth.
+	PlainHeld int
 	// Errors sums the estimates less the truth.
 	Errors float64
 }
@@ -172,7 +174,11 @@ func (v *Verdict) Add(seed uint64, replies []Reply, outcome Outcome, lift float6
 		if v.Given++; math.Abs(off) <= margin {
 			v.Held++
 		}
-		v.Errors, v.Margins, v.PlainMargins = v.Errors+off, v.Margins+margin, v.PlainMargins+1.96*math.Sqrt(noise(s)+noise(samples[0]))
+		plain := 1.96 * math.Sqrt(noise(s)+noise(samples[0]))
+		if math.Abs((s.sum-s.gain)/s.n-samples[0].sum/samples[0].n) <= plain {
+			v.PlainHeld++
+		}
+		v.Errors, v.Margins, v.PlainMargins = v.Errors+off, v.Margins+margin, v.PlainMargins+plain
 	}
 }
 
