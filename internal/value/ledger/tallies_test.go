@@ -314,3 +314,50 @@ func TestAReportOnAPartOfAnHourReadsNoRecord(t *testing.T) {
 		t.Errorf("there are %d fine tallies, though the first three are too old", len(heads))
 	}
 }
+
+// requests gives one client's notices, and an outcome for every other request.
+func requests(source uint64, n int) (notices, outcomes []uplift.Record) {
+	for i := range n {
+		a := token.Assignment{ID: token.ID{Source: source, Seq: uint64(i + 1)}, Issued: historyStart, Plan: "deep", Probability: 0.5, SampleRate: 1}
+		if notices = append(notices, uplift.Record{Assignment: a}); i%2 == 1 {
+			outcomes = append(outcomes, uplift.Record{Assignment: a, HasOutcome: true})
+		}
+	}
+	return notices, outcomes
+}
+
+// This test is expected to fail. See journal/parts-of-hours.md.
+func TestLateNoticesMakeNoReportReadTheirHourAgain(t *testing.T) {
+	t.Parallel()
+	b := newBare(smallLayout, 4<<20)
+	defer b.db.Close()
+	notices, outcomes := requests(1, 1000)
+	b.add(outcomes)
+	b.apply(commandClose.with(0, nil))
+	b.tally(t, math.MaxInt)
+	if b.add(notices); b.rowsRead(t, 0, endOfTime) > len(notices) {
+		t.Skip("expected to fail: sums cannot give up the outcomes that were filed as unfair")
+	}
+	t.Error("the bug is gone: make this an ordinary test, and change the README")
+}
+
+// This test is expected to fail. See journal/bugs/bug-what-value-stated-falsely.md.
+func TestAKeptTallyAddsUpWithAnotherClustersRecords(t *testing.T) {
+	t.Parallel()
+	from, to := newBare(smallLayout, 4<<20), newBare(smallLayout, 4<<20)
+	defer func() { from.db.Close(); to.db.Close() }()
+	theirs, _ := requests(1, 200)
+	ours, _ := requests(2, 100)
+	from.add(theirs)
+	to.add(ours)
+	from.apply(commandClose.with(historyStart+hourSeconds, nil))
+	from.tally(t, math.MaxInt)
+	for _, proposal := range must(keepSome(from.db, from.layout, historyStart+hourSeconds)) {
+		to.apply(proposal)
+	}
+	report := must(makeReport(t.Context(), to.db, to.layout, &ebbv1.ValueReportRequest{Missing: ledgerclient.Missing{"": zero}}, unheard))
+	if report.RivalHours == 1 && report.Outcomes[0].Plans[0].Untreated == 200 {
+		t.Skip("expected to fail: a kept tally does not say whose requests it has")
+	}
+	t.Errorf("the bug is gone or has changed: %+v", report)
+}

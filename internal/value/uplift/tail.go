@@ -11,7 +11,6 @@ const (
 	leastRoom, mostRoom = 6, 40
 	// Once each arm has manyInArm outcomes other than zero, and both have manyInAll, a moderate tail has mostly
 	// been seen. The room is then for roomOfMany times the square of that variance, if that is less.
-	// The smaller arm must also expect one of the other's largest outcomes, whose rate is about one over the kurtosis.
 	manyInArm, manyInAll, roomOfMany, leastRoomOfMany = 100, 300, 0.7, 3
 )
 
@@ -36,6 +35,12 @@ func (a *arm) spread() float64 {
 // events is how many outcomes are not zero, in requests of equal weight.
 func (a *arm) events() float64 { return a.nonzero * a.effective() / a.requests }
 
+// hasWindfalls reports whether the arm's tail is heavier than a lognormal one of its spread, and rarer than one in
+// so many requests. The rate of its largest outcomes is about one over the kurtosis.
+func (a *arm) hasWindfalls(requests float64) bool {
+	return a.kurtosis() > max(requests, math.Exp(4*a.spread())*a.requests/a.nonzero)
+}
+
 // room turns what one large outcome does to a mean into a margin. It is an arm's own, or lent by a
 // larger arm. That has seen further into the tail, so fewer of its outcomes make up the same room.
 func room(spread, own, lent float64) float64 {
@@ -54,7 +59,7 @@ func (a *arms) unseen() float64 {
 	lent := larger.jump() * math.Sqrt(smaller.louder(larger)) / smaller.effective()
 	spread := max(smaller.spread(), larger.spread())
 	margin := room(spread, own, lent)
-	if few, many := smaller.events(), larger.events(); min(few, many) >= manyInArm && few+many >= manyInAll && smaller.effective() >= larger.kurtosis() {
+	if few, many := smaller.events(), larger.events(); min(few, many) >= manyInArm && few+many >= manyInAll && !larger.hasWindfalls(smaller.effective()) {
 		margin = min(margin, roomFor(max(roomOfMany*spread*spread, leastRoomOfMany), own, lent))
 	}
 	return margin
