@@ -207,23 +207,29 @@ func (c *cellTally) add(r *Record, n, y float64) {
 // uplift returns nil if there is too little data.
 //
 // The curve's slope rests on the few untreated requests, and may be noise that large hints magnify.
-// It is used only if it leaves the arms quieter than the controls' weighted mean does. The mean of all untreated
-// requests would not do, because those that get a plan may be unlike most of them.
+// So it is mixed with the controls' weighted mean, in the share that leaves the arms quietest. Choosing one of the two
+// would make the estimate jump where they nearly tie.
 func (c *cellTally) uplift(baseline squares) *Interval {
 	if !c.arms.enough() {
 		return nil
 	}
-	under := func(intercept, slope float64) (i *Interval, noise float64) {
+	curveAtZero, curveSlope := fitLine(baseline.N, baseline.L, baseline.LL, baseline.Y, baseline.LY)
+	under := func(share float64) (i *Interval, noise float64) {
+		intercept, slope := (1-share)*c.arms[0].mean()+share*curveAtZero, share*curveSlope
 		estimate, variance := c.byRequest.jackknife(func(s sums) float64 { return (s[0] - intercept*s[1] - slope*s[2]) / s[3] })
 		shown, lacking, luck := c.arms.noise(sums{1, -intercept, -slope, -estimate})
 		delivered := c.byRequest.total()[3]
 		return interval(estimate, variance+luck/(delivered*delivered), c.arms.unseen()*c.arms[1].weight/delivered), shown + lacking
 	}
-	flat, flatNoise := under(c.arms[0].mean(), 0)
-	if sloped, noise := under(fitLine(baseline.N, baseline.L, baseline.LL, baseline.Y, baseline.LY)); noise < flatNoise {
-		return sloped
+	_, flat := under(0)
+	_, half := under(0.5)
+	_, sloped := under(1)
+	share := indicator(sloped < flat)
+	if bend := flat - 2*half + sloped; bend > 0 { // The noise is about a parabola in the share.
+		share = min(max(0.5+(flat-sloped)/(4*bend), 0), 1)
 	}
-	return flat
+	quietest, _ := under(share)
+	return quietest
 }
 
 // withheld says why a segment's outcomes allow no estimate, if they do not.
