@@ -103,6 +103,8 @@ One file for each design decision: the problem, what was tried, and what failed.
 - [Limits of replication that no fix removes](limits-of-replication.md)
 - [How the ledger stores a million records a second](ledger-layout.md)
 - [Reports from hourly tallies](hourly-tallies.md)
+- [Reports on parts of hours](parts-of-hours.md)
+- [Winning back the ledger's intake](intake-in-0.4.md)
 - [Named outcomes and guardrails](named-outcomes.md)
 - [Four limits on records that stay, and one that went](limits-on-records.md)
 - [Records leave with the lease's renewal](batching-records.md)
@@ -114,6 +116,7 @@ One file for each design decision: the problem, what was tried, and what failed.
 - [How the running estimate forgets, and what it compares with](following-uplift.md)
 - [Withdrawing a plan only on proof](always-valid-withdrawals.md)
 - [Recording a request's whole chance of treatment](whole-chance.md)
+- [How narrow an interval can be](least-width.md)
 - [Learning value from features](learning-from-features.md)
 - [After a late upload, no rule can tell harm from delay](late-uploads.md)
 - [Recording the version that served](version-that-served.md)

@@ -52,4 +52,9 @@ The test is back as it was. An outage is now a run of slow calls, each begun wit
 
 Once the ledger has left `Record` unanswered for a second, in one call or over several tries, the SDK lets calls return in turns until it has caught up, so that a backlog does not crowd out baseline.
 Each second it releases 400, four times the client's usual number, or as many as wait, whichever is most, and that doubles every 30 s.
-To clear a backlog within 30 s it releases up to 5,000 a second for each core, which takes a tenth of the CPU. A call whose context ends first returns its answer at once.
+To clear a backlog within 30 s it releases up to 15,000 a second for each core, which takes a tenth of the CPU before any doubling. A call whose context ends first returns its answer at once.
+
+That bound was at first 5,000, from when a record cost 20 µs, and nobody moved it when [batches](batching-records.md) made records cheap.
+With `GOMAXPROCS=1 go run -C bench ./records -clients 1 -workers 128` a record now costs 6.2 µs, or 5.3 with 1,000 workers and 7.9 under a profiler. That includes signing its token.
+Turns of 20 ms would then wake 300 callers at once, and 128 workers could never pass 6,400 a second. So fast turns come sooner and are no larger.
+Half a million records on one core now take under 30 s in the test of the pace. Baseline's p99 at this pace was not measured on real processes.

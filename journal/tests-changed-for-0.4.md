@@ -67,3 +67,12 @@ Nobody but their author has checked these.
 ## Turns through the agent
 
 Nobody but their author has checked these. `TestOnlyAWholePlanIsServed` now awaits the answer to each read. Python's hand-played agent gives turns, and its asyncio tests use `ebb.aio.read`. Their checks are the same.
+
+## Value and records
+
+The model that made these changes wrote these rows.
+
+| Change | Why |
+|---|---|
+| `testdata/kept-0.4.json` was made again | The estimate has [another baseline](least-width.md). The backup is unchanged, and with the former baseline the new reader gave the former file's numbers. |
+| `drain` in internal/control/peer waits as long as the pace says, and not always 20 ms | Fast turns now come sooner. No limit moved. |

@@ -18,6 +18,7 @@ Idle time no longer counts toward the second, and the answer to a call that has 
 **Cost:** Callers that retry quickly are paced like any others after an outage. None of this was measured on the rig.
 
 **No fix is possible** for a backlog of over about 150,000 for each core. Clearing it in 30 s takes more than a tenth of the CPU, and baseline comes first. No single call waits long for its turn even then.
+That figure rested on an outdated cost of a record. It is [now about 500,000](../pacing-a-backlog.md#the-rates-in-04).
 
 **A lead that did not repeat.** Front ends with a goroutine for each outcome were seen at 620 MB in an outage. The SDK refuses calls past 16,384, and 200,000 such goroutines left 81 MB live (`BenchmarkAGoroutineForEachOutcomeInAnOutage`).
 A caller that retries `ErrBacklog` in each goroutine has no such bound. This was not rerun on real processes.

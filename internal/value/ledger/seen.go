@@ -71,10 +71,17 @@ type seenSet struct {
 
 func newSeenSet() *seenSet { return &seenSet{pages: map[pageID]*page{}} }
 
+func pageOf(id token.ID) pageID { return pageID{id.Source, id.Seq / pageIDs} }
+
+// slot needs no hash, since sources are random.
+func (s *seenSet) slot(id pageID) **page {
+	return &s.recent[(id.source+id.number)%uint64(len(s.recent))]
+}
+
 // locate returns the page for id, and id's byte and bit in it.
 func (s *seenSet) locate(db pebble.Reader, id token.ID) (p *page, at uint64, bit byte, err error) {
-	where := pageID{id.Source, id.Seq / pageIDs}
-	recent := &s.recent[(where.source+where.number)%uint64(len(s.recent))] // Sources are random.
+	where := pageOf(id)
+	recent := s.slot(where)
 	if p = *recent; p == nil || p.id != where {
 		if p = s.pages[where]; p == nil {
 			p = &page{id: where}
@@ -87,6 +94,15 @@ func (s *seenSet) locate(db pebble.Reader, id token.ID) (p *page, at uint64, bit
 	}
 	p.touched = true
 	return p, id.Seq % pageIDs / 8, 1 << (id.Seq % 8), nil
+}
+
+// warm brings the rows' pages into the processor's cache. In so short a loop, the waits for memory overlap.
+func (s *seenSet) warm(rows []block.Row) {
+	for i := range rows {
+		if p := *s.slot(pageOf(rows[i].ID)); p != nil {
+			p.touched = true
+		}
+	}
 }
 
 // namedID is where the set keeps an assignment's named outcome: under a source of its own, which is as random as any other.

@@ -138,6 +138,7 @@ func (s *store) replayEntry(db pebble.Reader, number uint64, entry []byte, rows 
 	if err := rows.Decode(entry[8:]); err != nil {
 		return err
 	}
+	s.seen.warm(rows.Rows)
 	for _, row := range rows.Rows {
 		if _, err := s.seen.add(db, &row, rows.Name(&row)); err != nil {
 			return err
@@ -187,6 +188,7 @@ const (
 func (s *store) add(db pebble.Reader, batch *pebble.Batch, at time.Duration, rows *block.Block) ([]verdict, error) {
 	verdicts, kept := make([]verdict, len(rows.Rows)), rows.Rows[:0]
 	var repeated []block.Row
+	s.seen.warm(rows.Rows)
 	for i, row := range rows.Rows {
 		if pruned, err := s.pruned(db, &row, at != 0); err != nil {
 			return nil, err

@@ -297,16 +297,21 @@ func (b bare) rowsRead(t *testing.T, since, until int64) (read int) {
 	return read
 }
 
-func TestAReportOnAPartOfAnHourReadsNoRecord(t *testing.T) {
-	t.Parallel()
+func finelyTallied(t *testing.T) bare {
 	b := newBare(smallLayout, 4<<20)
-	defer b.db.Close()
+	t.Cleanup(func() { b.db.Close() })
 	for some := range slices.Chunk(history(rand.New(rand.NewPCG(1, 1)), historyStart, 2000), 400) {
 		b.add(some)
 	}
 	b.apply(commandClose.with(0, nil))
 	b.tallyBy(t, hourly, math.MaxInt)
 	b.tallyBy(t, fine, math.MaxInt)
+	return b
+}
+
+func TestAReportOnAPartOfAnHourReadsNoRecord(t *testing.T) {
+	t.Parallel()
+	b := finelyTallied(t)
 	if read := b.rowsRead(t, historyStart+3000, historyStart+2*hourSeconds+900); read > 0 {
 		t.Errorf("it read %d", read)
 	}
@@ -324,6 +329,15 @@ func requests(source uint64, n int) (notices, outcomes []uplift.Record) {
 		}
 	}
 	return notices, outcomes
+}
+
+// This test is expected to fail. See journal/parts-of-hours.md.
+func TestAReportFromAnySecondReadsNoRecord(t *testing.T) {
+	t.Parallel()
+	if finelyTallied(t).rowsRead(t, historyStart+3001, endOfTime) > 0 {
+		t.Skip("expected to fail: no tally begins then")
+	}
+	t.Error("the bug is gone: make this an ordinary test, and change the README")
 }
 
 // This test is expected to fail. See journal/parts-of-hours.md.

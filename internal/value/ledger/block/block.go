@@ -83,6 +83,7 @@ type Block struct {
 	shared   []token.Shared
 	cells    []uplift.Cell // An outcome's name, or a list of plans that share controls, is kept as a cell's segment.
 	index    map[uplift.Cell]uint32
+	spare    []Row // Memory for the next Sort.
 }
 
 // Reset empties b and keeps its memory.
@@ -222,7 +223,7 @@ func (b *Block) Sort() {
 	for i := 1; i < len(next); i++ {
 		next[i] += next[i-1]
 	}
-	sorted := make([]Row, len(b.Rows), cap(b.Rows))
+	sorted := slices.Grow(b.spare[:0], len(b.Rows))[:len(b.Rows)]
 	for i := range b.Rows {
 		p := pile(&b.Rows[i])
 		sorted[next[p]] = b.Rows[i]
@@ -236,5 +237,5 @@ func (b *Block) Sort() {
 		})
 		from = to
 	}
-	b.Rows = sorted
+	b.Rows, b.spare = sorted, b.Rows
 }

@@ -60,9 +60,14 @@ func Decompress(data []byte) ([]byte, error) { return decompressor().DecodeAll(d
 // AppendTo appends b's quick encoding to out.
 func (b *Block) AppendTo(out []byte) []byte { return b.appendBody(append(out, b.format(formatPlain))) }
 
+var bodies = sync.Pool{New: func() any { return new([]byte) }}
+
 // Compressed returns b's small encoding. Sort first.
 func (b *Block) Compressed() []byte {
-	return compressor().EncodeAll(b.appendBody(nil), append(make([]byte, 0, 26*len(b.Rows)+64), b.format(formatCompressed)))
+	body := bodies.Get().(*[]byte)
+	defer bodies.Put(body)
+	*body = b.appendBody((*body)[:0])
+	return compressor().EncodeAll(*body, append(make([]byte, 0, 26*len(b.Rows)+64), b.format(formatCompressed)))
 }
 
 func (b *Block) appendBody(out []byte) []byte {
