@@ -35,7 +35,7 @@ Outcomes were centered on the mean of all untreated requests, which are mostly l
 |---|---|---|
 | Normal outcomes, in doubt | 1.31 | 1.18 |
 | Normal outcomes, value known | 6.7 | 5.63 |
-| Time watched, value known | 5.1 | 4.0 |
+| Time watched, value known | 5.1 | 4.1 |
 
 The estimate used either that center or a line through the hints' level, whichever was quieter. Near a tie, tallies and a scan chose differently: one estimate of 103 differed by 7.5% of its margin on 100 million records.
 The two are now mixed in the share that is quietest. The worst of 103 then differed by 4.7%.
