@@ -35,6 +35,12 @@ func (a *arm) spread() float64 {
 // events is how many outcomes are not zero, in requests of equal weight.
 func (a *arm) events() float64 { return a.nonzero * a.effective() / a.requests }
 
+// hasWindfalls reports whether the arm's tail is heavier than a lognormal one of its spread, and rarer than one in
+// so many requests. The rate of its largest outcomes is about one over the kurtosis.
+func (a *arm) hasWindfalls(requests float64) bool {
+	return a.kurtosis() > max(requests, math.Exp(4*a.spread())*a.requests/a.nonzero)
+}
+
 // room turns what one large outcome does to a mean into a margin. It is an arm's own, or lent by a
 // larger arm. That has seen further into the tail, so fewer of its outcomes make up the same room.
 func room(spread, own, lent float64) float64 {
@@ -53,7 +59,7 @@ func (a *arms) unseen() float64 {
 	lent := larger.jump() * math.Sqrt(smaller.louder(larger)) / smaller.effective()
 	spread := max(smaller.spread(), larger.spread())
 	margin := room(spread, own, lent)
-	if few, many := smaller.events(), larger.events(); min(few, many) >= manyInArm && few+many >= manyInAll {
+	if few, many := smaller.events(), larger.events(); min(few, many) >= manyInArm && few+many >= manyInAll && !larger.hasWindfalls(smaller.effective()) {
 		margin = min(margin, roomFor(max(roomOfMany*spread*spread, leastRoomOfMany), own, lent))
 	}
 	return margin
