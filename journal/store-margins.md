@@ -68,7 +68,8 @@ Earlier runs with seed 61 gave, in that order of designs, 10, 99 and 12, and the
 - **It comes in bursts.** That logged run's p99 was 4.93 ms over all 20 s, against 4.96 ms.
 - **The machine alone does not explain it.** Ten of twelve runs with Ebb passed 10%, against one of six without.
 
-Two suspects are untested: the ledger's disk syncs on the same machine, and garbage collections that the SDK adds to a front end with a small heap.
+Two suspects remain: the ledger's disk syncs on the same machine, and garbage collections that the SDK adds to a front end with a small heap.
+One pair each of `--warmup 8s --seed 81 steady/50/null` points to the second: p99 rose by 16%, by 27% with the ledger in memory, and by 5% with `GOGC=off`.
 
 ## Turns for Python and Java
 

@@ -83,3 +83,13 @@ The model that made these changes wrote these rows.
 |---|---|
 | `testdata/kept-0.4.json` was made again | The estimate has [another baseline](least-width.md). The backup is unchanged, and with the former baseline the new reader gave the former file's numbers. |
 | `drain` in internal/control/peer waits as long as the pace says, and not always 20 ms | Fast turns now come sooner. No limit moved. |
+
+## Found weaker by a model that did not write them
+
+| Test | Change |
+|---|---|
+| `ledger/testdata/kept-0.4.json` | It was regenerated for a new estimator, so it does not show that the old figures survive. Its backup is unchanged. |
+| Java's conformance case `failed` | The plan throws, where it returned null. |
+| Go's conformance case `impatient` | It cancels its call, so it does not cover a call that then succeeds. |
+
+`TestAWrongCutForMildTroubleIsOverIn45Seconds` is new, and its author dropped its case of failing baselines. Nobody reviewed that.
