@@ -16,6 +16,7 @@ import (
 	"github.com/lanternfeed/ebb"
 	"github.com/lanternfeed/ebb/gate"
 	"github.com/lanternfeed/ebb/internal/base/slowtest"
+	"github.com/lanternfeed/ebb/internal/base/wait"
 	"github.com/lanternfeed/ebb/internal/ops/server"
 )
 
@@ -29,10 +30,11 @@ type frontEnd struct {
 	request ebb.Request
 	plan    atomic.Pointer[deepPlan]
 	served  atomic.Int64
+	capped  wait.Signal // raised by any caller's capped reply
 }
 
 func startFrontEnd(t *testing.T, config string, request ebb.Request, plan deepPlan) *frontEnd {
-	f := &frontEnd{t: t, server: startServer(t, config), request: request}
+	f := &frontEnd{t: t, server: startServer(t, config), request: request, capped: wait.NewSignal()}
 	var err error
 	if f.client, err = ebb.New(ebb.Config{Relays: []string{f.server.RelayAddr()}, Logger: silent, Script: overloading}); err != nil {
 		t.Fatal(err)
@@ -63,6 +65,9 @@ func (f *frontEnd) do() ebb.Result[string] {
 	}, ebb.Plans[string]{"deep": *f.plan.Load()})
 	if err != nil || (res.Value == "base") != (res.Label == ebb.Baseline) || strings.Contains(res.Value, "partial") {
 		f.t.Errorf("got %+v, %v", res, err)
+	}
+	if res.Reason == "capped" {
+		f.capped.Raise()
 	}
 	return res
 }
@@ -107,7 +112,11 @@ func TestACapBindsAPlanThatCallsNoGate(t *testing.T) {
 			if kind == "opportunistic" {
 				f.startGate("features", "")
 			}
-			f.await("capped")
+			select {
+			case <-f.capped:
+			case <-time.After(time.Minute):
+				t.Fatalf("no reply was capped; the client has counted %+v", f.client.Stats().Requests)
+			}
 			var times []time.Time
 			for range len(runs) + perSecond {
 				times = append(times, <-runs)
