@@ -541,6 +541,8 @@ type GateClaim struct {
 	Drawn map[string]float64 `protobuf:"bytes,40,rep,name=drawn,proto3" json:"drawn,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// From a relay: the longest that a plan which it admits under the answering grant may run.
 	LongestPlanNs int64 `protobuf:"varint,41,opt,name=longest_plan_ns,json=longestPlanNs,proto3" json:"longest_plan_ns,omitempty"`
+	// Those of the grant's stopped_plans of which a handler has yet to return.
+	RunningPlans  []string `protobuf:"bytes,60,rep,name=running_plans,json=runningPlans,proto3" json:"running_plans,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -659,6 +661,13 @@ func (x *GateClaim) GetLongestPlanNs() int64 {
 	return 0
 }
 
+func (x *GateClaim) GetRunningPlans() []string {
+	if x != nil {
+		return x.RunningPlans
+	}
+	return nil
+}
+
 type GateAllowance struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Gate          uint64                 `protobuf:"fixed64,1,opt,name=gate,proto3" json:"gate,omitempty"`
@@ -680,7 +689,9 @@ type GateAllowance struct {
 	// The relay may renew the gate by its Delegation, and need not pass on its claims until the next roll call.
 	Delegated bool `protobuf:"varint,40,opt,name=delegated,proto3" json:"delegated,omitempty"`
 	// To a relay: the part of each slice that it loses if it misses a renewal.
-	Brief         map[string]float64 `protobuf:"bytes,41,rep,name=brief,proto3" json:"brief,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	Brief map[string]float64 `protobuf:"bytes,41,rep,name=brief,proto3" json:"brief,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	// As in Delegation.
+	StoppedPlans  []string `protobuf:"bytes,60,rep,name=stopped_plans,json=stoppedPlans,proto3" json:"stopped_plans,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -795,6 +806,13 @@ func (x *GateAllowance) GetDelegated() bool {
 func (x *GateAllowance) GetBrief() map[string]float64 {
 	if x != nil {
 		return x.Brief
+	}
+	return nil
+}
+
+func (x *GateAllowance) GetStoppedPlans() []string {
+	if x != nil {
+		return x.StoppedPlans
 	}
 	return nil
 }
@@ -2181,7 +2199,9 @@ type Delegation struct {
 	// The gates that have new cells to hear of, and so must claim again, in order.
 	Recalled []uint64 `protobuf:"fixed64,6,rep,packed,name=recalled,proto3" json:"recalled,omitempty"`
 	// By name, with the default service first. It is empty if the configuration names no service.
-	Services      []*ServicePools `protobuf:"bytes,7,rep,name=services,proto3" json:"services,omitempty"`
+	Services []*ServicePools `protobuf:"bytes,7,rep,name=services,proto3" json:"services,omitempty"`
+	// The plans that an operator has stopped one by one.
+	StoppedPlans  []string `protobuf:"bytes,60,rep,name=stopped_plans,json=stoppedPlans,proto3" json:"stopped_plans,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2261,6 +2281,13 @@ func (x *Delegation) GetRecalled() []uint64 {
 func (x *Delegation) GetServices() []*ServicePools {
 	if x != nil {
 		return x.Services
+	}
+	return nil
+}
+
+func (x *Delegation) GetStoppedPlans() []string {
+	if x != nil {
+		return x.StoppedPlans
 	}
 	return nil
 }
@@ -2640,7 +2667,7 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\x05relax\x18\b \x01(\bR\x05relax\x12\x1b\n" +
 	"\tno_ledger\x18\t \x01(\bR\bnoLedger\x12\x18\n" +
 	"\acluster\x18\x0f \x01(\tR\acluster\x12\x10\n" +
-	"\x03far\x18\x1e \x01(\bR\x03far\"\x92\x06\n" +
+	"\x03far\x18\x1e \x01(\bR\x03far\"\xb7\x06\n" +
 	"\tGateClaim\x12\x12\n" +
 	"\x04gate\x18\x01 \x01(\x06R\x04gate\x12\x12\n" +
 	"\x04pool\x18\x02 \x01(\tR\x04pool\x12\x14\n" +
@@ -2654,7 +2681,8 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\fcommon_draws\x18\n" +
 	" \x03(\v2\".ebb.v1.GateClaim.CommonDrawsEntryR\vcommonDraws\x122\n" +
 	"\x05drawn\x18( \x03(\v2\x1c.ebb.v1.GateClaim.DrawnEntryR\x05drawn\x12&\n" +
-	"\x0flongest_plan_ns\x18) \x01(\x03R\rlongestPlanNs\x1a7\n" +
+	"\x0flongest_plan_ns\x18) \x01(\x03R\rlongestPlanNs\x12#\n" +
+	"\rrunning_plans\x18< \x03(\tR\frunningPlans\x1a7\n" +
 	"\tHeldEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1a8\n" +
@@ -2672,7 +2700,7 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"DrawnEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x9d\x04\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xc2\x04\n" +
 	"\rGateAllowance\x12\x12\n" +
 	"\x04gate\x18\x01 \x01(\x06R\x04gate\x12\x14\n" +
 	"\x05share\x18\x02 \x01(\x01R\x05share\x12$\n" +
@@ -2687,7 +2715,8 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"zone_cells\x18\x1e \x03(\tR\tzoneCells\x12\x1c\n" +
 	"\tdelegated\x18( \x01(\bR\tdelegated\x126\n" +
-	"\x05brief\x18) \x03(\v2 .ebb.v1.GateAllowance.BriefEntryR\x05brief\x1a9\n" +
+	"\x05brief\x18) \x03(\v2 .ebb.v1.GateAllowance.BriefEntryR\x05brief\x12#\n" +
+	"\rstopped_plans\x18< \x03(\tR\fstoppedPlans\x1a9\n" +
 	"\vSlicesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1a8\n" +
@@ -2814,7 +2843,7 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05terms\x18\x03 \x01(\fR\x05terms\x12\x12\n" +
-	"\x04cuts\x18\x04 \x01(\x04R\x04cuts\"\x83\x02\n" +
+	"\x04cuts\x18\x04 \x01(\x04R\x04cuts\"\xa8\x02\n" +
 	"\n" +
 	"Delegation\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1b\n" +
@@ -2823,7 +2852,8 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\x05pools\x18\x04 \x03(\v2\x15.ebb.v1.PoolAllowanceR\x05pools\x12+\n" +
 	"\x05zones\x18\x05 \x03(\v2\x15.ebb.v1.ZoneAllowanceR\x05zones\x12\x1a\n" +
 	"\brecalled\x18\x06 \x03(\x06R\brecalled\x120\n" +
-	"\bservices\x18\a \x03(\v2\x14.ebb.v1.ServicePoolsR\bservices\"8\n" +
+	"\bservices\x18\a \x03(\v2\x14.ebb.v1.ServicePoolsR\bservices\x12#\n" +
+	"\rstopped_plans\x18< \x03(\tR\fstoppedPlans\"8\n" +
 	"\fServicePools\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05pools\x18\x02 \x03(\tR\x05pools\"\x8f\x01\n" +
