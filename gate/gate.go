@@ -18,6 +18,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -43,7 +44,7 @@ import (
 // Gate admits and schedules one server's extra work. It is safe for concurrent use.
 type Gate struct {
 	failures failure.Tally
-	strays   atomic.Int64 // as in extra.Mark
+	strays   extra.Strays
 	escapes  extra.Escapes
 	// stragglers has the plans whose handlers return without their calls.
 	stragglers extra.Stragglers
@@ -163,7 +164,7 @@ func (g *Gate) Ready() {
 	g.session = peer.StartGate(peer.GateConfig{
 		ID: g.host.ID, Relays: g.cfg.Relays, Transport: g.cfg.Transport, Logger: g.cfg.Logger,
 		Pool: g.cfg.Pool, Shard: g.cfg.Shard, Cell: g.cfg.Cell, Zone: g.cfg.Zone, Addr: g.addr, Cores: g.host.Cores, CoresNow: g.cores,
-		Report: g.report, OnGrant: g.granted, Running: g.running,
+		Report: g.report, OnGrant: g.granted, Running: g.running, Runs: g.runs,
 	})
 	if g.leaving {
 		g.session.Notice(true)
@@ -177,7 +178,18 @@ func (g *Gate) running() bool {
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return len(g.jobs) > 0 || g.strays.Load() > 0
+	return len(g.jobs) > 0 || len(g.strays.Plans()) > 0
+}
+
+// runs is running for one plan's handlers.
+func (g *Gate) runs(plan string) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	plans := g.strays.Plans()
+	for _, j := range g.jobs {
+		plans = append(plans, j.Plan)
+	}
+	return slices.ContainsFunc(plans, func(other string) bool { return spelling.Same(other, plan) })
 }
 
 func (g *Gate) granted(grant lease.Grant) {

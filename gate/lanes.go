@@ -91,6 +91,9 @@ func (e effects) Tell(lane uint64, m *pb.FromGate) {
 		if m.Gate != 0 {
 			m.GrantKey = out.grantKey
 		}
+		if !out.HasRoom(len(m.Reply)) {
+			m.News, m.Reply = pb.JobNews_JOB_NEWS_REFUSED, nil
+		}
 		e.g.out.Put(out.Queue, lanewire.FromGate, m, len(m.Reply))
 	}
 }

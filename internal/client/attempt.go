@@ -93,7 +93,7 @@ func (a *attempt) call(s *scope, steps []*pb.Step) <-chan *pb.ToClient {
 		if a.ending == choose.Chosen && len(a.answers) == 0 && a.place.Line.Link.(*line).out.Bytes() > mostBacklog {
 			a.endLocked(now, choose.Refused)
 		}
-		if a.ending == choose.Chosen {
+		if a.ending == choose.Chosen && a.fitsLocked(now, a.place.Line.Link.(*line), sizeOf(steps)) {
 			a.answers = append(a.answers, answer)
 			a.sendLocked(a.place.Enter(now, int(steps[0].Stage)))
 			m := a.place.Call(now, s.share, steps)
@@ -102,6 +102,15 @@ func (a *attempt) call(s *scope, steps []*pb.Step) <-chan *pb.ToClient {
 		}
 	})
 	return answer
+}
+
+// fitsLocked reports whether a line has room for so many bytes of calls, and otherwise ends the attempt.
+func (a *attempt) fitsLocked(now mono.Time, l *line, size int) bool {
+	fits := l.out.HasRoom(size)
+	if !fits {
+		a.missLocked(now)
+	}
+	return fits
 }
 
 // hearLocked takes the dispatcher's frame, and reports whether the attempt goes on.

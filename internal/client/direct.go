@@ -50,13 +50,15 @@ func (r *route) deliverLocked(now mono.Time, a *attempt, grant *pb.CallGrant) {
 		s = r.dialGateLocked(now, grant.Addr)
 		r.shortcuts[grant.Gate] = s
 	}
-	if s.Open(now) {
+	if s.Open(now) && s.Link.(*line).out.HasRoom(len(call)) {
 		s.Send(now, len(call))
 		s.Link.(*line).out.Put(lanewire.ToGate, &pb.ToGate{Granted: &pb.CallGrant{Sealed: grant.Sealed, Seal: grant.Seal, Call: call}}, len(call))
 		return
 	}
 	back := &pb.FromClient{Id: a.place.ID, Relayed: &pb.CallGrant{Part: grant.Part, Step: grant.Step, Gate: grant.Gate, Job: grant.Job, Call: call}}
-	a.place.Line.Link.(*line).out.Put(lanewire.FromClient, back, len(call))
+	if l := a.place.Line.Link.(*line); a.fitsLocked(now, l, len(call)) {
+		l.out.Put(lanewire.FromClient, back, len(call))
+	}
 }
 
 func (r *route) dialGateLocked(now mono.Time, addr string) *place.Shortcut {

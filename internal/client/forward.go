@@ -79,5 +79,9 @@ func (f forwardConn) order(mark extra.Mark) (place.Order, choose.Reason) {
 }
 
 func (f forwardConn) missed(why choose.Reason) error {
-	return status.Errorf(codes.Unavailable, "ebb: the call forwarded to pool %q ended as %s", f.hop.Pool, why)
+	var hint string
+	if why == choose.NoPlan {
+		hint = ": its plan is new or off, or belongs to another service than this client's"
+	}
+	return status.Errorf(codes.Unavailable, "ebb: the call forwarded to pool %q ended as %s%s", f.hop.Pool, why, hint)
 }

@@ -207,9 +207,12 @@ func (r *route) Hangup(l *place.Line) {
 
 func (r *route) Send(l *place.Line, m *pb.FromClient) {
 	r.withholdLocked(l.Link.(*line), m)
-	size := 0
-	for _, step := range m.Part.GetSteps() {
+	l.Link.(*line).out.Put(lanewire.FromClient, m, sizeOf(m.Part.GetSteps()))
+}
+
+func sizeOf(steps []*pb.Step) (size int) {
+	for _, step := range steps {
 		size += len(step.Call)
 	}
-	l.Link.(*line).out.Put(lanewire.FromClient, m, size)
+	return size
 }

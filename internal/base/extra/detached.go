@@ -38,6 +38,28 @@ func (e *Escapes) charge(plan string) {
 	debt.(*atomic.Int64).Add(startsPerEscape)
 }
 
+// Strays is the calls in progress that may outlive their jobs. The zero value is ready.
+type Strays struct {
+	calls sync.Map // each one's plan
+}
+
+// Stray counts such a call of the marked work, if that is a gate's job.
+func (m Mark) Stray() (ended func()) {
+	if m.Strays == nil {
+		return func() {}
+	}
+	m.Strays.calls.Store(&m, m.Plan)
+	return func() { m.Strays.calls.Delete(&m) }
+}
+
+// Plans has the plan of each.
+func (s *Strays) Plans() (plans []string) {
+	for _, plan := range s.calls.Range {
+		plans = append(plans, plan.(string))
+	}
+	return plans
+}
+
 // Tether ties one plan or job to the work that it detaches.
 type Tether struct {
 	Escapes *Escapes
@@ -66,9 +88,8 @@ func Trespass(ctx context.Context, refusal error, call func() error) error {
 	if !m.Tether.charged.Swap(true) {
 		m.Tether.Escapes.charge(m.Plan)
 	}
-	if m.Strays != nil && mono.Now() < m.FinishBy {
-		m.Strays.Add(1)
-		defer m.Strays.Add(-1)
+	if mono.Now() < m.FinishBy {
+		defer m.Stray()()
 	}
 	return call()
 }

@@ -23,7 +23,7 @@ type Mark struct {
 	// Shared, in a plan, is true until the request's baseline has returned, which may be waiting for the same computation.
 	Shared *atomic.Bool
 	// Strays, in a gate's job, counts work that outlives the job's handler. A stop waits for it too.
-	Strays *atomic.Int64
+	Strays *Strays
 	// Served collects the versions of the models that answer the work's calls. It may be nil.
 	Served *served.Log
 	// Tether is for Trespass. Without one, every call on a baseline connection is refused.

@@ -17,7 +17,7 @@ import (
 func (l *Leader) delegate() {
 	old := l.delegation
 	d := &ebbv1.Delegation{
-		Number: old.GetNumber(), RollCall: old.GetRollCall(), Stopped: l.settings.Stopped,
+		Number: old.GetNumber(), RollCall: old.GetRollCall(), Stopped: l.settings.Stopped, StoppedPlans: l.settings.StoppedPlans(),
 		Zones: l.settings.Zones(), Recalled: l.recalled, Services: l.decided.services,
 	}
 	if d.Stopped && !old.GetStopped() {
@@ -84,7 +84,7 @@ func writeSlices(a *ebbv1.GateAllowance, granted lease.Allowance) {
 func claimOf(c *ebbv1.GateClaim, caps draws) lease.Claim {
 	read := func(stated draws) draws { return only(caps, stated) }
 	return lease.Claim{
-		Holder: c.GetGate(), Applied: lease.Version{Epoch: c.GetAppliedEpoch(), Serial: c.GetAppliedSerial()}, Running: c.GetRunning(),
+		Holder: c.GetGate(), Applied: lease.Version{Epoch: c.GetAppliedEpoch(), Serial: c.GetAppliedSerial()}, Running: c.GetRunning(), RunningPlans: c.GetRunningPlans(),
 		Held: read(c.GetHeld()), LongestPlan: min(max(time.Duration(c.GetLongestPlanNs()), 0), time.Minute),
 		Wants: read(c.GetWants()), Draws: read(c.GetDraws()), CommonDraws: read(c.GetCommonDraws()), Configured: caps,
 	}

@@ -25,8 +25,8 @@ func (l *Leader) Confirmation(now mono.Time, scope *ebbv1.ConfirmRequest) *ebbv1
 	inZone := func(r *ebbv1.GateRecord) bool {
 		return r.GetZone() != "" && spelling.Same(r.GetZone(), scope.GetZone())
 	}
-	for gate := range l.roll.Overrunning(now) {
-		if r := l.placements[gate].record; r != nil && (!scoped || inZone(r)) {
+	for gate := range l.roll.Overrunning(now, scope.GetPlan()) {
+		if r := l.placements[gate].record; r != nil && (scope.GetZone() == "" || inZone(r)) {
 			c.Overrunning = append(c.Overrunning, &ebbv1.OverrunningGate{Pool: r.GetPool(), Addr: r.GetAddr()})
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/base/spelling"
 )
 
 // Grant is a gate's lease. The zero value allows nothing.
@@ -14,11 +15,18 @@ type Grant struct {
 	Share float64
 	// Stopped says that the operator has stopped all extra work.
 	Stopped bool
+	// StoppedPlans are those that the operator has stopped one by one.
+	StoppedPlans []string
 	// Opportunistic says that the configuration marks the gate's pool so.
 	Opportunistic bool
 	// Slices is the gate's part of each global cap, per second. It is never
 	// changed once granted.
 	Slices map[string]float64
+}
+
+// Stops reports whether a plan is among StoppedPlans.
+func (g *Grant) Stops(plan string) bool {
+	return slices.ContainsFunc(g.StoppedPlans, func(stopped string) bool { return spelling.Same(stopped, plan) })
 }
 
 // Buckets spends a gate's slices, which it has only beside servers of 0.3.

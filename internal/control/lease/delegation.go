@@ -11,7 +11,7 @@ import (
 func Delegated(d *ebbv1.Delegation, pool, shard, zone string) *ebbv1.GateAllowance {
 	p, z := poolIn(d, pool), ZoneIn(d, zone)
 	a := &ebbv1.GateAllowance{Stopped: d.GetStopped() || z.GetStopped(), Opportunistic: p.GetOpportunistic(), Misfit: p != nil && !Fits(d, pool, shard)}
-	if !a.Stopped {
+	if a.StoppedPlans = d.GetStoppedPlans(); !a.Stopped {
 		a.Share = p.GetShare()
 	}
 	if z != nil {

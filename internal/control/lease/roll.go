@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/base/spelling"
 )
 
 const (
@@ -46,6 +47,7 @@ type member struct {
 	// From its last claim: the serial that it has applied, whether it has never had a lease, and Claim.Running.
 	applied        uint64
 	fresh, running bool
+	runningPlans   []string
 }
 
 // NewRoll opens the roll of a leader elected at or before now.
@@ -73,6 +75,7 @@ func (r *Roll) Grant(now mono.Time, serial uint64, expires mono.Time, c Claim, w
 	m, ours := r.member(c.Holder), c.Applied.precedes(Version{r.epoch, serial})
 	// A relay repeats a gate's last claim for a while after the gate has left it.
 	if m.applied == 0 || ours && c.Applied.Serial >= m.applied {
+		m.runningPlans = c.RunningPlans
 		if m.relay, m.heard, m.fresh, m.running = c.Relay, now, c.Applied == (Version{}), c.Running; ours {
 			m.applied = c.Applied.Serial
 		}
@@ -90,7 +93,7 @@ func (r *Roll) GrantDelegates(serial uint64, expires mono.Time) {
 // Delegate leaves a gate that has just claimed to its relay, unless more must be heard from it. It reports whether it did.
 func (r *Roll) Delegate(gate uint64, stopped bool) bool {
 	m := r.members[gate]
-	if !m.listed || m.running || stopped && m.applied <= max(m.license.serial, r.delegates.serial) {
+	if !m.listed || m.running || len(m.runningPlans) > 0 || stopped && m.applied <= max(m.license.serial, r.delegates.serial) {
 		return false
 	}
 	m.delegated = true
@@ -156,11 +159,13 @@ func (r *Roll) Gates() []uint64 {
 	return r.gates
 }
 
-// Overrunning yields the gates which say that extra work from an earlier grant has yet to end.
-func (r *Roll) Overrunning(now mono.Time) iter.Seq[uint64] {
+// Overrunning yields the gates which say that extra work from an earlier grant has yet to end: a stopped plan's, or with "" any at all.
+func (r *Roll) Overrunning(now mono.Time, plan string) iter.Seq[uint64] {
+	named := func(other string) bool { return spelling.Same(other, plan) }
 	return func(yield func(uint64) bool) {
 		for id, m := range r.members {
-			if m.overruns(now) && !m.relay && !yield(id) {
+			runs := plan == "" && m.running || slices.ContainsFunc(m.runningPlans, named)
+			if runs && now < m.leaseEnds && !m.relay && !yield(id) {
 				return
 			}
 		}

@@ -39,7 +39,9 @@ type GateConfig struct {
 	// Running reports whether any handler of extra work has yet to return, cancelled or not.
 	// A stop is not confirmed while one has. It is called like Report, and may be nil.
 	Running func() bool
-	Logger  *slog.Logger
+	// Runs is the same for one plan.
+	Runs   func(plan string) bool
+	Logger *slog.Logger
 }
 
 // GateSession announces one gate and keeps its lease renewed.
@@ -141,6 +143,11 @@ func (g *GateSession) renewalWith(now mono.Time, reporting bool) *ebbv1.Renewal 
 	}
 	r := g.lease.Renewal(now)
 	r.GateReport = report
+	for _, plan := range g.lease.Grant().StoppedPlans {
+		if g.cfg.Runs != nil && g.cfg.Runs(plan) {
+			r.Claim.RunningPlans = append(r.Claim.RunningPlans, plan)
+		}
+	}
 	if r.Claim.Running = g.overrunning(); r.Claim.Running {
 		g.idle.Reset(idleCheckEvery)
 	}

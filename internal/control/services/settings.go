@@ -38,6 +38,16 @@ func (s Settings) StopOf(plan, zone string) *pb.LoggedChange {
 	return nil
 }
 
+// StoppedPlans lists those that are stopped one by one.
+func (s Settings) StoppedPlans() (plans []string) {
+	for _, c := range s.Scoped {
+		if c.Kind == pb.ChangeKind_CHANGE_KIND_SCOPED_STOP && c.Plan != "" {
+			plans = append(plans, c.Plan)
+		}
+	}
+	return plans
+}
+
 // withoutStoppedPlans turns those off. The digest changes too, so that no successor goes on with terms that have them.
 func (s Settings) withoutStoppedPlans(cfg *config.Config) *config.Config {
 	for i, p := range cfg.Plans {

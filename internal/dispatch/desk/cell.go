@@ -98,10 +98,14 @@ func (c *cell) close() {
 // The methods below are dispatch.Effects, and are called with mu held.
 
 func (c *cell) ToClient(to *dispatch.Client, m *pb.ToClient) {
+	out := to.Link.(*link.Queue)
+	if !out.HasRoom(lanewire.Size(m.Replies)) {
+		m.Verdict, m.Replies = pb.Verdict_VERDICT_DROPPED, nil
+	}
 	if m.Verdict != pb.Verdict_VERDICT_UNSPECIFIED {
 		c.desk.verdicts[m.Verdict].Add(1)
 	}
-	c.out.Put(to.Link.(*link.Queue), lanewire.ToClient, m, lanewire.Size(m.Replies), c.loans.holdFor(nil, m.Replies)...)
+	c.out.Put(out, lanewire.ToClient, m, lanewire.Size(m.Replies), c.loans.holdFor(nil, m.Replies)...)
 }
 
 func (c *cell) ToGate(h *dispatch.Host, m *pb.ToGate) {

@@ -179,6 +179,28 @@ func TestClientsThatReadNothingAreHungUpOnWithinOneLimitForAll(t *testing.T) {
 	}
 }
 
+func TestRepliesThatFindNoRoomCostTheirPlansAndNotTheConnection(t *testing.T) {
+	const calls = 30
+	reply := make([]byte, 3<<20)
+	var answered atomic.Uint64
+	f := start(t, answering(gateID, func(*pb.Job) []byte { answered.Add(1); return reply }))
+	c := f.connect()
+	f.await("the gate", f.usable.Load)
+	for id := uint64(1); id <= calls; id++ {
+		_ = c.call(id, nil)
+		f.await("the answer", func() bool { return answered.Load() == id })
+	}
+	f.await("a plan's end", func() bool {
+		_, verdicts := f.Orders()
+		return verdicts[pb.Verdict_VERDICT_DROPPED] > 0 || f.clients() == 0
+	})
+	for id := uint64(1); id <= calls; id++ {
+		if m := f.receive(c, id); len(m.Replies) != 1 && (id <= 20 || m.Verdict != pb.Verdict_VERDICT_DROPPED) {
+			t.Errorf("call %d ended as %v", id, m.Verdict)
+		}
+	}
+}
+
 func TestAGateThatReadsNothingCannotFillTheDesk(t *testing.T) {
 	f := start(t, func(c *link.Conn) {
 		_ = c.SendProto(lanewire.FromGate, state(&pb.FromGate{Gate: gateID}))

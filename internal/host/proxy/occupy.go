@@ -1,11 +1,9 @@
 package proxy
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"sync/atomic"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/extra"
@@ -110,15 +108,14 @@ func (p *Proxy) holdSlot() (release func()) {
 // free its worker, and the next call would take one of baseline's.
 func (p *Proxy) writeOff(ctx context.Context, done <-chan error, note *mark) {
 	job, _ := extra.From(ctx)
-	strays := cmp.Or(job.Strays, new(atomic.Int64)) // A warm-up is no job, and counts itself.
-	strays.Add(1)
+	ended := job.Stray() // A warm-up is no job, and counts itself.
 	release := p.holdSlot()
 	p.cfg.Gate.Logger.Warn("a hung call keeps its slot, and holds up a stop, until the backend answers it or closes its connection: restart the backend to end it",
 		"backend", p.cfg.Backend, "hung", p.hung.Load())
 	go func() {
 		err := <-done
 		note.remove()
-		strays.Add(-1)
+		ended()
 		release()
 		p.cfg.Gate.Logger.Info("a hung call has ended", "error", err)
 	}()

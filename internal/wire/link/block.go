@@ -17,6 +17,10 @@ type Block struct {
 // blocks has a pool for each size. There are four sizes to each doubling.
 var blocks [4 * 33]sync.Pool
 
+// spares keeps one block of each size up to 1 MiB ahead of blocks. A sync.Pool keeps one for each
+// processor, so a single reader that moves among them would leave a set behind on each.
+var spares [4*19 + 1]atomic.Pointer[Block]
+
 // blockSize rounds up a size of over 8 bytes.
 func blockSize(least int) (size, pool int) {
 	shift := bits.Len(uint(least-1)) - 3
@@ -26,6 +30,11 @@ func blockSize(least int) (size, pool int) {
 
 func newBlock(least int) *Block {
 	size, pool := blockSize(least)
+	if pool < len(spares) {
+		if b := spares[pool].Swap(nil); b != nil {
+			return b.Hold()
+		}
+	}
 	b, ok := blocks[pool].Get().(*Block)
 	if !ok {
 		b = &Block{memory: make([]byte, size)}
@@ -42,8 +51,9 @@ func (b *Block) Hold() *Block {
 // Release removes a holder, who must not read the memory again.
 func (b *Block) Release() {
 	if b.holders.Add(-1) == 0 {
-		_, pool := blockSize(len(b.memory))
-		blocks[pool].Put(b)
+		if _, pool := blockSize(len(b.memory)); pool >= len(spares) || !spares[pool].CompareAndSwap(nil, b) {
+			blocks[pool].Put(b)
+		}
 	}
 }
 
@@ -55,7 +65,14 @@ func (b *Block) Contains(p []byte) bool {
 
 // UseBlocks makes Converse read large frames into Blocks. A message's fields of bytes are then
 // valid only while it is being heard, or its Block is held.
-func (c *Conn) UseBlocks() { c.useBlocks = true }
+func (c *Conn) UseBlocks() { c.whole.useBlocks = true }
 
 // Block returns that of the frame that is being heard, or nil if it has none.
 func (c *Conn) Block() *Block { return c.block }
+
+func (c *Conn) releaseBlock() {
+	if c.block != nil {
+		c.block.Release()
+		c.block = nil
+	}
+}

@@ -1,65 +1,73 @@
 package link
 
-import (
-	"io"
-	"sync"
-	"sync/atomic"
-)
+import "io"
 
-// A large body is read into buffers of firstTier bytes, then four times that, and so on.
-const (
-	firstTier = 16 << 10
-	tierShift = 2
-)
+// firstRoom is the most memory that a body gets before any of it has arrived.
+const firstRoom = 16 << 10
 
-// tiers pools buffers by size, up to the 4 GiB that a header can state. In one pool, a body that has
-// barely begun could be handed the largest buffer ever used.
-var tiers [10]sync.Pool
-
-// spares keeps one buffer of each size up to 1 MiB ahead of tiers. A sync.Pool keeps one for each
-// processor, so a single reader that moves among them would leave a set behind on each.
-var spares [4]atomic.Pointer[[]byte]
-
-func takeBuffer(tier int) *[]byte {
-	if tier < len(spares) {
-		if buf := spares[tier].Swap(nil); buf != nil {
-			return buf
-		}
-	}
-	if buf, ok := tiers[tier].Get().(*[]byte); ok {
-		return buf
-	}
-	return new(make([]byte, firstTier<<(tierShift*tier)))
+// arriving is a frame that is too large for the read buffer.
+type arriving struct {
+	kind byte
+	size int
+	body []byte
+	// block is the body's. Without useBlocks, a whole body has memory of its own, which its message may keep.
+	block     *Block
+	useBlocks bool
+	// proven is the largest body that the peer has sent whole.
+	proven int
 }
 
-// largeBody is a body too large for the read buffer. Its memory grows with the bytes that have
-// arrived, never with what the header claims, so a peer that stalls holds little.
-type largeBody struct {
-	buf  *[]byte
-	tier int
+// read takes n more bytes of the body. Memory grows with what the peer has sent, and not with what
+// it claims: to four times what has arrived, and at once to twice its largest body so far.
+func (a *arriving) read(r io.Reader, n int) error {
+	if len(a.body)+n > a.size {
+		return errBadPiece
+	}
+	for n > 0 {
+		have := len(a.body)
+		if have == 0 {
+			a.grow(min(a.size, firstRoom))
+		} else if have == cap(a.body) {
+			a.grow(min(a.size, max(4*have, 2*a.proven)))
+		}
+		a.body = a.body[:min(have+n, cap(a.body))]
+		if _, err := io.ReadFull(r, a.body[have:]); err != nil {
+			return err
+		}
+		n -= len(a.body) - have
+	}
+	return nil
 }
 
-func (b *largeBody) read(r io.Reader, size int) ([]byte, error) {
-	var got []byte
-	for tier := 0; len(got) < size; tier++ {
-		next := takeBuffer(tier)
-		have := copy(*next, got)
-		b.release()
-		b.buf, b.tier = next, tier
-		got = (*next)[:min(size, len(*next))]
-		if _, err := io.ReadFull(r, got[have:]); err != nil {
-			b.release()
-			return nil, err
-		}
+func (a *arriving) grow(size int) {
+	if old := a.block; old != nil {
+		defer old.Release()
 	}
-	return got, nil
+	if size == a.size && !a.useBlocks {
+		a.block, a.body = nil, append(make([]byte, 0, size), a.body...)
+		return
+	}
+	a.block = newBlock(max(size, firstRoom))
+	a.body = append(a.block.memory[:0:size], a.body...)
 }
 
-func (b *largeBody) release() {
-	if b.buf != nil {
-		if b.tier >= len(spares) || !spares[b.tier].CompareAndSwap(nil, b.buf) {
-			tiers[b.tier].Put(b.buf)
-		}
-		b.buf = nil
+// take returns the body once it is whole, and otherwise nil.
+func (a *arriving) take() (body []byte, block *Block) {
+	if len(a.body) == a.size {
+		body, a.body, a.size, a.proven = a.body, nil, 0, max(a.proven, a.size)
+		block, a.block = a.block, nil
 	}
+	return body, block
+}
+
+// readBody reads a frame that is not in pieces. Unless it is large, it lies in the read buffer.
+func (c *Conn) readBody(size int) (body []byte, large bool, err error) {
+	if size <= c.in.Size() {
+		body, err = c.buffered(size)
+		return body, false, err
+	}
+	c.whole.size = size
+	err = c.whole.read(c.in, size)
+	body, c.block = c.whole.take()
+	return body, true, err
 }

@@ -9,13 +9,13 @@ import (
 func TestOneReaderKeepsOneBufferWhereverItRuns(t *testing.T) {
 	body, used := make([]byte, 300<<10), map[*byte]bool{}
 	for range 20 {
-		var b largeBody
-		got, err := b.read(bytes.NewReader(body), len(body))
-		if err != nil {
+		a := arriving{size: len(body), useBlocks: true}
+		if err := a.read(bytes.NewReader(body), len(body)); err != nil {
 			t.Fatal(err)
 		}
+		got, block := a.take()
 		used[&got[0]] = true
-		b.release()
+		block.Release()
 		runtime.GC() // Two collections hide a pool's buffers, as a move to another processor does.
 		runtime.GC()
 	}

@@ -27,7 +27,7 @@ func Converse[M any, P interface {
 		q.Run(ctx, c, gather)
 	})
 	in := joiner{conn: c, offered: q.acceptPieces}
-	in.whole.useBlocks, in.pieces.useBlocks = c.useBlocks, c.useBlocks
+	in.pieces.useBlocks = c.whole.useBlocks
 	for {
 		got, body, own, err := in.next()
 		switch {
@@ -43,11 +43,7 @@ func Converse[M any, P interface {
 		case other != nil:
 			err = other(got, body)
 		}
-		if c.block != nil {
-			c.block.Release()
-			c.block = nil
-		}
-		if err != nil {
+		if c.releaseBlock(); err != nil {
 			return err
 		}
 	}
@@ -55,10 +51,10 @@ func Converse[M any, P interface {
 
 // joiner reads frames, whether they come whole or in pieces.
 type joiner struct {
-	conn          *Conn
-	offered       func()
-	whole, pieces arriving
-	turn          turn
+	conn    *Conn
+	offered func()
+	pieces  arriving
+	turn    turn
 }
 
 // next waits for a frame. Its body is the caller's own if it is large, and otherwise valid until the next call.
@@ -68,16 +64,10 @@ func (j *joiner) next() (kind byte, body []byte, own bool, err error) {
 		switch {
 		case err != nil:
 			return 0, nil, false, err
-		case kind != kindPiece && size <= c.in.Size():
-			body, err = c.buffered(size)
-			c.widen(size)
-			return kind, body, false, err
 		case kind != kindPiece:
-			j.whole.size = size
-			err = j.whole.read(c.in, size)
+			body, own, err = c.readBody(size)
 			c.widen(size)
-			body, c.block = j.whole.take()
-			return kind, body, true, err
+			return kind, body, own, err
 		case size == 0:
 			j.offered()
 		default:

@@ -33,14 +33,11 @@ var frames = sync.Pool{New: func() any { return new([]byte) }}
 
 // Conn is one framed connection. Any goroutine may send; one may receive.
 type Conn struct {
-	conn net.Conn
-	in   *bufio.Reader
-	max  int
-	// lent holds the body that Receive returned last, unless that lies in the read buffer.
-	lent largeBody
-
-	useBlocks bool
-	block     *Block
+	conn  net.Conn
+	in    *bufio.Reader
+	max   int
+	whole arriving
+	block *Block // that of the last frame, if it has one
 }
 
 // New frames conn, with bodies of at most maxFrame bytes either way.
@@ -119,14 +116,11 @@ func (c *Conn) appendFrame(buf *[]byte, kind byte, appendBody func([]byte) ([]by
 
 // Receive waits for the next frame. The body is valid until the next Receive.
 func (c *Conn) Receive() (kind byte, body []byte, err error) {
-	c.lent.release() // An idle link keeps no buffer.
+	c.UseBlocks()
+	c.releaseBlock() // An idle link keeps no buffer.
 	kind, size, err := c.readHeader()
-	switch {
-	case err != nil:
-	case size > c.in.Size():
-		body, err = c.lent.read(c.in, size)
-	default:
-		body, err = c.buffered(size)
+	if err == nil {
+		body, _, err = c.readBody(size)
 	}
 	if err != nil {
 		return 0, nil, err

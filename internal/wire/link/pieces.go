@@ -3,7 +3,6 @@ package link
 import (
 	"encoding/binary"
 	"errors"
-	"io"
 
 	"google.golang.org/protobuf/proto"
 )
@@ -67,55 +66,4 @@ func (d *departing) next() (write [][]byte) {
 		write, size = append(write, d.parts[0]), size-len(d.parts[0])
 	}
 	return write
-}
-
-// arriving is a frame that is read into memory of its own, which its message may then keep.
-type arriving struct {
-	kind byte
-	size int
-	body []byte
-	// block is the body's, if useBlocks is set.
-	block     *Block
-	useBlocks bool
-	// proven is the largest body that the peer has sent whole.
-	proven int
-}
-
-// read takes n more bytes of the body. Memory grows with what the peer has sent, and not with what
-// it claims: to four times what has arrived, and at once to twice its largest body so far.
-func (a *arriving) read(r io.Reader, n int) error {
-	if len(a.body)+n > a.size {
-		return errBadPiece
-	}
-	for n > 0 {
-		have := len(a.body)
-		if have == 0 {
-			a.body = make([]byte, 0, min(a.size, firstTier))
-		} else if have == cap(a.body) {
-			a.body = append(a.room(min(a.size, max(4*have, 2*a.proven))), a.body...)
-		}
-		a.body = a.body[:min(have+n, cap(a.body))]
-		if _, err := io.ReadFull(r, a.body[have:]); err != nil {
-			return err
-		}
-		n -= len(a.body) - have
-	}
-	return nil
-}
-
-func (a *arriving) room(size int) []byte {
-	if !a.useBlocks || size < a.size {
-		return make([]byte, 0, size)
-	}
-	a.block = newBlock(size)
-	return a.block.memory[:0:size]
-}
-
-// take returns the body once it is whole, and otherwise nil.
-func (a *arriving) take() (body []byte, block *Block) {
-	if len(a.body) == a.size {
-		body, a.body, a.size, a.proven = a.body, nil, 0, max(a.proven, a.size)
-		block, a.block = a.block, nil
-	}
-	return body, block
 }

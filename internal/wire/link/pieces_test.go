@@ -113,7 +113,7 @@ func TestPiecesThatLieGetNoMemoryAndEndTheConnection(t *testing.T) {
 	} {
 		peer := new(stalled)
 		peer.buf = *bytes.NewBuffer(stream)
-		if _, _, _, err := (&joiner{conn: New(peer, limit)}).next(); err == nil || peer.largest > firstTier {
+		if _, _, _, err := (&joiner{conn: New(peer, limit)}).next(); err == nil || peer.largest > firstRoom {
 			t.Errorf("%s: got the error %v, and a buffer of %d", name, err, peer.largest)
 		}
 	}

@@ -15,6 +15,8 @@ import (
 const (
 	// MaxQueued is how many bytes a Queue holds for a peer that is not reading. Past it, the Conn is closed.
 	MaxQueued = 64 << 20
+	// keptFree of that is for some thousands of frames with no payload.
+	keptFree = 2 << 20
 	// MaxShared is how many bytes the Queues that share a count hold between them. Past it,
 	// a Conn is closed when its Queue has over fairShare.
 	MaxShared, fairShare = 256 << 20, 64 << 10
@@ -120,6 +122,10 @@ func (q *Queue) acceptPieces() {
 	defer q.mu.Unlock()
 	q.accepted = true
 }
+
+// HasRoom reports whether a payload would leave room under MaxQueued for the frames that have none.
+// A sender gives up a payload that would not, so that one plan is lost and not the connection.
+func (q *Queue) HasRoom(size int) bool { return size == 0 || q.Bytes()+size <= MaxQueued-keptFree }
 
 // Bytes is the weight of the frames that have yet to be written.
 func (q *Queue) Bytes() int {
