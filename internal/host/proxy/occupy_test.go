@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -71,13 +70,13 @@ func TestAHungCallIsHungUpOnWhereThereIsNoBaseline(t *testing.T) {
 
 func TestAHungCallCountsAgainstAStopUntilItEnds(t *testing.T) {
 	p, h := hangingProxy(t, 2)
-	var strays atomic.Int64
+	var strays extra.Strays
 	job := extra.With(t.Context(), extra.Mark{Strays: &strays})
-	if err := p.guard(job, func(ctx context.Context) error { return h.warm(ctx, Warmup{}) }); !errors.Is(err, errHung) || strays.Load() != 1 {
-		t.Errorf("%v, with %d counted", err, strays.Load())
+	if err := p.guard(job, func(ctx context.Context) error { return h.warm(ctx, Warmup{}) }); !errors.Is(err, errHung) || len(strays.Plans()) != 1 {
+		t.Errorf("%v, with %d counted", err, len(strays.Plans()))
 	}
 	close(h.answer)
-	eventually(t, "the count to fall", func() bool { return strays.Load() == 0 })
+	eventually(t, "the count to fall", func() bool { return len(strays.Plans()) == 0 })
 }
 
 func TestAFirstWarmUpThatHangsCanBeTriedAgain(t *testing.T) {
