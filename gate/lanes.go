@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/peer"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/base/pulse"
 	"github.com/lanternfeed/ebb/internal/host/sched"
 	"github.com/lanternfeed/ebb/internal/wire/lanewire"
 	"github.com/lanternfeed/ebb/internal/wire/link"
@@ -37,6 +38,7 @@ func (g *Gate) serve(conn net.Conn) {
 		g.cfg.Logger.Debug("ebb gate: refused a connection", "from", conn.RemoteAddr(), "error", err)
 		return
 	}
+	transport.UnwatchDuringPulse(conn)
 	out := &dispatcher{Queue: link.NewQueue(), peer: lanewire.PeerOf(conn)}
 	out.Topic = lanewire.Topic
 	var lane uint64
@@ -99,7 +101,7 @@ func (e effects) Tell(lane uint64, m *pb.FromGate) {
 }
 
 func (e effects) Run(k sched.Key, m *pb.Job) {
-	if e.g.jobs[k] == nil {
+	if pulse.Want(); e.g.jobs[k] == nil {
 		e.g.jobs[k] = &job{g: e.g, key: k, Job: m, from: e.g.lanes[k.Lane].peer}
 	}
 	e.g.jobs[k].runLocked()

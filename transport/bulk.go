@@ -48,7 +48,7 @@ func (c *nonblocking) writeWaitingLocked(parts net.Buffers) (err error) {
 		}
 		return err
 	}
-	if c.unwatched.Load() {
+	if c.isUnwatched() {
 		c.err = c.raw.Write(func(fd uintptr) bool {
 			parts = skip(parts, rawWritev(fd, parts))
 			return true

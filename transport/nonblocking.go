@@ -28,10 +28,11 @@ type nonblocking struct {
 	raw syscall.RawConn
 	try func(fd uintptr) bool // writeOnce, bound once so that Write does not allocate
 
-	unwatched atomic.Bool
-	tryRead   func(fd uintptr) bool // readOnce
-	readMu    sync.Mutex
-	reading   reading
+	unwatched, followsPulse atomic.Bool
+
+	tryRead func(fd uintptr) bool // readOnce
+	readMu  sync.Mutex
+	reading reading
 
 	mu       sync.Mutex
 	unsent   []byte        // what writeOnce has left of the current Write
@@ -91,7 +92,7 @@ func (c *nonblocking) writeLocked(p []byte) error {
 
 // writeOnce leaves errors to flush, which meets them again and names them.
 func (c *nonblocking) writeOnce(fd uintptr) bool {
-	if c.unwatched.Load() && len(c.unsent) <= maxUnwatched {
+	if c.isUnwatched() && len(c.unsent) <= maxUnwatched {
 		c.unsent = c.unsent[rawWrite(fd, c.unsent):]
 	} else {
 		c.unsent = c.unsent[writeNow(fd, c.unsent):]

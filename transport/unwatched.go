@@ -5,6 +5,8 @@ import (
 	"net"
 	"os"
 	"syscall"
+
+	"github.com/lanternfeed/ebb/internal/base/pulse"
 )
 
 // maxUnwatched is the most that one unwatched system call moves, since the garbage collector must wait for it.
@@ -20,6 +22,18 @@ func Unwatch(conn net.Conn) {
 	}
 }
 
+// UnwatchDuringPulse is Unwatch for a process that runs its user's code. It holds only while the pulse
+// beats, so a goroutine that never yields is preempted as soon as it would be in a busy process.
+func UnwatchDuringPulse(conn net.Conn) {
+	if c := beneath(conn); c != nil {
+		c.followsPulse.Store(canUnwatch)
+	}
+}
+
+func (c *nonblocking) isUnwatched() bool {
+	return c.unwatched.Load() || c.followsPulse.Load() && pulse.Beating()
+}
+
 // reading is a Read in progress.
 type reading struct {
 	p     []byte
@@ -28,7 +42,7 @@ type reading struct {
 }
 
 func (c *nonblocking) Read(p []byte) (int, error) {
-	if !c.unwatched.Load() || len(p) == 0 {
+	if !c.isUnwatched() || len(p) == 0 {
 		return c.Conn.Read(p)
 	}
 	c.readMu.Lock()

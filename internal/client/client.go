@@ -11,6 +11,7 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/base/extra"
 	"github.com/lanternfeed/ebb/internal/base/failure"
+	"github.com/lanternfeed/ebb/internal/base/pulse"
 	"github.com/lanternfeed/ebb/internal/base/spelling"
 	"github.com/lanternfeed/ebb/internal/client/choose"
 	"github.com/lanternfeed/ebb/internal/client/script"
@@ -60,6 +61,7 @@ func Start(cfg Config) *Client {
 		chooser: choose.NewChooser(seed), meter: meter.NewClient(seed),
 	}
 	c.off.Store(cfg.Off)
+	pulse.Observe(thisProcess.Stalled)
 	c.caller = lanewire.NewCaller(lanewire.ExtraTarget, cfg.Transport.CertDir != "", cfg.Hooks)
 	c.route = newRoute(c, cfg.Transport, seed)
 	c.route.core.Zone, c.route.service = spelling.Key(cfg.Zone), spelling.Key(cfg.Service)

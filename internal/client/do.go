@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/base/pulse"
 	"github.com/lanternfeed/ebb/internal/client/choose"
 	"github.com/lanternfeed/ebb/internal/client/place"
 )
@@ -108,7 +109,7 @@ func (c *Client) decide(now mono.Time, in *choose.Input, process *Process) (d ch
 			in.Stalls = process.stalls.Load()
 		}
 		if d = c.chooser.Decide(now, in, rand.Uint64()); d.Plan != nil || d.Reason == choose.Starved {
-			processPulse.want()
+			pulse.Want()
 		}
 	}
 	c.vet(&d)

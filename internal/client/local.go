@@ -18,7 +18,7 @@ type turnKey struct{}
 
 // Local runs a stage in this process. ebb.Local documents it.
 func Local(ctx context.Context, stage string, work func(context.Context) error) error {
-	return processPulse.Local(ctx, stage, func() (cpu time.Duration, err error) {
+	return thisProcess.Local(ctx, stage, func() (cpu time.Duration, err error) {
 		if ctx.Value(turnKey{}) != nil { // It has a core, and the outer stage is charged.
 			return 0, work(ctx)
 		}

@@ -19,10 +19,13 @@ type Process struct {
 	load   atomic.Pointer[cores.Load]
 }
 
+// thisProcess serves all of its clients, since they are starved together.
+var thisProcess Process
+
 // process returns the process that serves a request. A nil Remote is this one.
 func (r *Remote) process() *Process {
 	if r == nil {
-		return &processPulse.Process
+		return &thisProcess
 	}
 	return r.Process
 }
@@ -45,7 +48,7 @@ func (p *Process) SetLoad(cpu time.Duration, n int) {
 
 // loadNow is nil for another process that has yet to say.
 func (p *Process) loadNow() *cores.Load {
-	if p == &processPulse.Process {
+	if p == &thisProcess {
 		return new(cores.OwnLoad())
 	}
 	return p.load.Load()

@@ -17,7 +17,7 @@ func TestAClientThatIsShortOfCPUStopsStartingPlans(t *testing.T) {
 	t.Cleanup(func() {
 		hog.Wait()
 		runtime.SetDefaultGOMAXPROCS()
-		processPulse.stalls.Store(nil)
+		thisProcess.stalls.Store(nil)
 	})
 	runtime.GOMAXPROCS(1)
 	for range 2 {
@@ -28,7 +28,7 @@ func TestAClientThatIsShortOfCPUStopsStartingPlans(t *testing.T) {
 		})
 	}
 	for end := time.Now().Add(30 * time.Second); time.Now().Before(end); {
-		if c.decide(mono.Now(), &choose.Input{Deadline: 20 * time.Millisecond}, &processPulse.Process).Reason == choose.Starved {
+		if c.decide(mono.Now(), &choose.Input{Deadline: 20 * time.Millisecond}, &thisProcess).Reason == choose.Starved {
 			return
 		}
 	}

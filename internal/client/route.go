@@ -141,6 +141,7 @@ func (r *route) converse(ctx context.Context, l *place.Line, out *link.Queue) er
 	if err != nil {
 		return err
 	}
+	transport.UnwatchDuringPulse(conn)
 	var names lanewire.HostNames
 	var hosts []string
 	// The writer lets every goroutine that can run go first: baseline's call leaves sooner, and a plan's parts leave together.

@@ -153,6 +153,7 @@ func (s *session) connect(ctx context.Context, addr string, timeout time.Duratio
 		}
 		return err
 	}
+	transport.UnwatchDuringPulse(raw)
 	conn := link.New(raw, peerwire.MaxFrame)
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
