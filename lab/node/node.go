@@ -75,7 +75,7 @@ func run(rival Rival) error {
 		return err
 	}
 	in := os.NewFile(uintptr(syscall.Stdin), "conditions")
-	n := &node{input: gob.NewDecoder(in), output: gob.NewEncoder(os.Stdout)}
+	n := &node{input: gob.NewDecoder(in), output: gob.NewEncoder(proc.Output)}
 	if err := n.input.Decode(&n.Spec); err != nil {
 		return fmt.Errorf("only the lab starts nodes: %w", err)
 	}

@@ -2,6 +2,7 @@ package proc
 
 import (
 	"errors"
+	"io"
 	"os"
 	"os/exec"
 	"runtime"
@@ -9,6 +10,7 @@ import (
 	"sync"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
@@ -124,6 +126,24 @@ func newSpool() (*Spool, error) {
 		return nil, os.NewSyscallError("memfd_create", err)
 	}
 	return &Spool{file: os.NewFile(uintptr(fd), "spool")}, nil
+}
+
+// Output is a child's end of its Spool.
+var Output io.Writer = output{}
+
+type output struct{}
+
+// Write never blocks, since a Spool is in memory. It is raw, or each row would wake Go's monitor thread
+// and slow the work that is being measured.
+func (output) Write(p []byte) (int, error) {
+	n, _, errno := unix.RawSyscall(unix.SYS_WRITE, uintptr(unix.Stdout), uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)))
+	if errno != 0 {
+		n = 0
+	} else if int(n) == len(p) {
+		return len(p), nil
+	}
+	rest, err := os.Stdout.Write(p[n:])
+	return int(n) + rest, err
 }
 
 // release frees a range that has been read. If it fails, Close frees it.

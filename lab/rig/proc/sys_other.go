@@ -4,6 +4,7 @@ package proc
 
 import (
 	"errors"
+	"io"
 	"os"
 	"os/exec"
 )
@@ -41,3 +42,6 @@ func LowerPriority() {}
 
 // PushInOn needs Linux.
 func PushInOn(int) error { return errors.ErrUnsupported }
+
+// Output is a child's standard output.
+var Output io.Writer = os.Stdout
