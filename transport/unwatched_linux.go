@@ -1,16 +1,27 @@
 package transport
 
 import (
+	"errors"
 	"syscall"
 	"unsafe"
 )
 
 const canUnwatch = true
 
-func rawRead(fd uintptr, p []byte) (int, syscall.Errno) { return rawCall(syscall.SYS_READ, fd, p) }
+func rawRead(fd uintptr, p []byte) (int, syscall.Errno) {
+	if raceDetector {
+		n, err := syscall.Read(int(fd), p)
+		errno, _ := errors.AsType[syscall.Errno](err)
+		return max(n, 0), errno
+	}
+	return rawCall(syscall.SYS_READ, fd, p)
+}
 
 // rawWrite returns how much of p the kernel took without waiting.
 func rawWrite(fd uintptr, p []byte) int {
+	if raceDetector {
+		return writeNow(fd, p)
+	}
 	n, _ := rawCall(syscall.SYS_WRITE, fd, p)
 	return n
 }
