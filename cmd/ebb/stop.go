@@ -85,7 +85,7 @@ func (c *stopCmd) Run(ctx context.Context, out *console) error {
 func (c *stopCmd) writeScoped(w io.Writer, change *pb.LoggedChange, took time.Duration) {
 	fmt.Fprintf(w, "Change %d: the %[2]s is stopped until `ebb resume --%[2]s`.\n", change.GetNumber(), statusview.Scope(change))
 	if c.Wait {
-		fmt.Fprintf(w, "Confirmed after %v: every earlier lease has ended, so none of its extra work can start. A handler that ignores cancellation may still run at a gate that cannot be heard.\n", took.Round(time.Millisecond))
+		fmt.Fprintf(w, "Confirmed after %v: every earlier lease has ended, so none of its extra work can start. A handler that ignores cancellation may still run at a gate that cannot be heard, or that runs 0.3.\n", took.Round(time.Millisecond))
 	}
 }
 
