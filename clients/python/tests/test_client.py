@@ -198,6 +198,72 @@ def test_a_step_counts_only_if_every_task_between_it_and_the_plan_is_taken(agent
     assert run_under_asyncio(agent, meanwhile, plan).integer() == (0 if taken else 1)
 
 
+async def watch(task):
+    await task
+
+
+@pytest.mark.parametrize(
+    "observe",
+    [
+        lambda task: task.add_done_callback(lambda done: done.exception()),
+        lambda task: task.add_done_callback(lambda done: done.result()),
+        lambda task: asyncio.create_task(watch(task)),
+        lambda task: asyncio.shield(task).cancel(),
+    ],
+)
+@pytest.mark.parametrize("taken", [False, True])
+def test_an_observer_of_a_task_takes_nothing_for_the_plan(agent, meanwhile, observe, taken):
+    async def plan():
+        observe(task := asyncio.create_task(a_step()))
+        await asyncio.wait([task])
+        return taken and await task
+
+    assert run_under_asyncio(agent, meanwhile, plan).integer() == (0 if taken else 1)
+
+
+@pytest.mark.parametrize("wait", [asyncio.Future, lambda: asyncio.Queue().get()])
+@pytest.mark.parametrize("guard", [asyncio.shield, lambda task: task])
+def test_a_task_that_times_out_between_two_steps_is_unfinished(agent, meanwhile, wait, guard):
+    async def plan():
+        halfway = asyncio.Event()
+
+        async def part():
+            await a_step()
+            halfway.set()
+            await wait()
+            await a_step()
+
+        task = asyncio.create_task(part())
+        await halfway.wait()
+        with contextlib.suppress(asyncio.TimeoutError):
+            await asyncio.wait_for(guard(task), 0)
+
+    assert run_under_asyncio(agent, meanwhile, plan).integer() == 1
+
+
+@pytest.mark.parametrize(("state", "unfinished"), [("idle", 0), ("with work queued", 4), ("busy", 4)])
+def test_a_plan_may_cancel_a_queues_workers_only_when_they_are_idle(agent, meanwhile, state, unfinished):
+    async def plan():
+        queue = asyncio.Queue(1)
+
+        async def work():
+            while True:
+                await (await queue.get())()
+                queue.task_done()
+
+        worker = asyncio.create_task(work())
+        for _ in range(4):
+            await queue.put(a_step)
+        await queue.join()
+        if state != "idle":
+            queue.put_nowait(asyncio.Future)
+        if state == "busy":
+            await asyncio.sleep(0)
+        worker.cancel()
+
+    assert run_under_asyncio(agent, meanwhile, plan).integer() == unfinished
+
+
 @pytest.mark.parametrize("under_asyncio", [False, True])
 def test_each_read_waits_for_its_turn(agent, client, meanwhile, under_asyncio):
     made = []
@@ -241,12 +307,25 @@ def compute(milliseconds):
         pass
 
 
-def test_a_plan_is_charged_for_its_tasks_and_threads_and_not_for_baseline(agent, meanwhile):
-    async def in_turns(milliseconds):
-        for _ in range(milliseconds):
-            compute(1)
-            await asyncio.sleep(0)
+async def in_turns(milliseconds):
+    for _ in range(milliseconds):
+        compute(1)
+        await asyncio.sleep(0)
 
+
+@pytest.mark.parametrize("cancelled", [False, True])
+def test_a_plan_is_charged_for_its_own_task_however_it_ends(agent, meanwhile, cancelled):
+    async def plan():
+        with ebb.local("here"):
+            await in_turns(20)
+            if cancelled:
+                raise asyncio.CancelledError
+
+    run_under_asyncio(agent, meanwhile, plan, lambda: asyncio.gather(*(in_turns(20) for _ in range(10))))
+    assert 20e6 <= agent.spent < 50e6
+
+
+def test_a_plan_is_charged_for_its_tasks_and_threads_and_not_for_baseline(agent, meanwhile):
     def stage():
         with ebb.local("here"):
             compute(10)

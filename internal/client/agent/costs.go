@@ -18,7 +18,8 @@ type planCosts struct {
 }
 
 type planCost struct {
-	cpu time.Duration
+	cpu  time.Duration
+	runs int // how many cpu is the mean of
 	// doubted has the next whole run replace cpu.
 	doubted bool
 }
@@ -42,7 +43,8 @@ func (p *planCosts) doubt(key planKey) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if cost, known := p.plans[key]; known {
-		p.plans[key] = planCost{cost.cpu, true}
+		cost.doubted = true
+		p.plans[key] = cost
 	}
 }
 
@@ -55,10 +57,13 @@ func (p *planCosts) learn(key planKey, cpu time.Duration, whole bool) {
 	}
 	switch cost, known := p.plans[key]; {
 	case !known || cost.doubted && (whole || cpu > cost.cpu):
-		// A first run or a trial is cold. At its full time, a plan that fits once it is warm would never get warm.
-		p.plans[key] = planCost{cpu / 2, !whole}
+		if whole { // A first run or a trial is cold. At its full time, a plan that fits once it is warm would never get warm.
+			cpu /= 2
+		}
+		p.plans[key] = planCost{cpu: cpu, runs: 1, doubted: !whole}
 	case whole || cpu > cost.cpu:
 		// The limit keeps one pause of the collector from shutting a plan out.
-		p.plans[key] = planCost{cpu: cost.cpu + (min(cpu, 2*cost.cpu)-cost.cpu)/costRuns}
+		runs := min(cost.runs+1, costRuns)
+		p.plans[key] = planCost{cpu: cost.cpu + (min(cpu, 2*cost.cpu)-cost.cpu)/time.Duration(runs), runs: runs}
 	}
 }

@@ -103,6 +103,25 @@ func TestAPlanThatCostsTooMuchIsTriedTooRarelyForP99AndComesBackOnceItIsCheap(t 
 	}
 }
 
+func TestAPlanThatCostsAThirdTooMuchRunsOnlyTwiceForEachTrial(t *testing.T) {
+	for _, whole := range []bool{true, false} {
+		w, runs := newWorker(), 0
+		for range 1000 {
+			v, offered := w.begin("home", "deep")
+			if offered != "[]" {
+				r := w.run(v, "deep")
+				w.spend(r, 6700*time.Microsecond)
+				w.returned(r, whole)
+				runs++
+			}
+			w.end(v)
+		}
+		if runs > 2*(1+1000/requestsPerTrial) { // Its first run is like a trial.
+			t.Errorf("it ran for %d of 1,000 requests (to its end: %v)", runs, whole)
+		}
+	}
+}
+
 func TestAPlanThatFitsOnlyWhenWarmIsNotShutOutEvenBesideAFavorite(t *testing.T) {
 	w := newWorker()
 	w.serve("favorite", time.Second)

@@ -35,6 +35,11 @@ def mark(account: Account) -> None:
         charge(account)
 
 
+def in_turn() -> bool:
+    """Reports whether a task of a plan is running."""
+    return _meter.in_turn
+
+
 def metered(account: Account, code: Callable[..., T], *args: object) -> T:
     """Runs one turn on an event loop."""
     outer = _meter.account, _meter.in_turn  # An eager task starts inside another's turn.

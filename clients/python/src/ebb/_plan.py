@@ -53,33 +53,22 @@ class Run:
             interrupt()
 
 
-class Branch:
-    """A task that a scope has started, itself or through another. Its steps are of use only if it is taken."""
-
-    def __init__(self, parent: "Branch | None") -> None:
-        self.parent, self.taken = parent, False
-
-    def is_joined(self) -> bool:
-        link: Branch | None = self
-        while link and link.taken:
-            link = link.parent
-        return link is None
-
-
 class Scope:
-    """A plan, or one part of it."""
+    """A plan, or one part of it. It succeeds only if it returns with the answer of every step in hand."""
 
     def __init__(self, run: Run, ident: int) -> None:
         self.run, self.id = run, ident
         self.paused_cpu = 0
         self.http: set[int] = set()  # the steps that make HTTP calls
         self._unfinished: set[int] = set()
-        self._branches: set[Branch] = set()  # those that have made a step
+        self._answered: set[int] = set()
+        self._in_hand: set[int] = set()
         self._slice_ends = 0.0
 
     def enter(self) -> None:
         current.set(self)
-        branch.set(None)
+        self._in_hand = in_hand.get(self._in_hand)
+        in_hand.set(self._in_hand)
 
     def begin(self) -> int:
         """Counts a step as unfinished before it runs. `step` takes the id."""
@@ -99,8 +88,8 @@ class Scope:
             self._blame(error)
             raise
         _cpu.mark(self.run)
-        if made_by := branch.get():
-            self._branches.add(made_by)
+        in_hand.get(self._in_hand).add(ident)
+        self._answered.add(ident)
         self._unfinished.remove(ident)
 
     def async_step(self, work: Callable[[], Awaitable[T]]) -> Coroutine[Any, Any, T]:
@@ -130,7 +119,7 @@ class Scope:
         if error is not None:
             self._blame(error)
         run, unfinished = self.run, len(self._unfinished)
-        if left := sum(not each.is_joined() for each in self._branches.copy()):
+        if left := len(self._answered - self._in_hand):
             self._blame(PlanError("ebb: the plan returned without awaiting a task that made one of its steps"))
         run.session.returned(self.id, unfinished + left, run.error, late=not run.time_left(), http=len(self.http))
 
@@ -277,7 +266,7 @@ def call_body(stage: str, method: str, metadata: Metadata | None, message: bytes
 
 
 current: ContextVar[Scope | None] = ContextVar("ebb_scope", default=None)
-branch: ContextVar[Branch | None] = ContextVar("ebb_branch", default=None)
+in_hand: ContextVar[set[int]] = ContextVar("ebb_in_hand")  # the steps whose answers have reached the present task
 baseline_stores: ContextVar[set[str] | None] = ContextVar("ebb_stores", default=None)
 
 

@@ -21,6 +21,7 @@ REDIAL = 0.25  # seconds between tries to connect
 LINGER = 0.02  # seconds for which a frame that is not urgent may wait for another to leave with
 _LOAD_EVERY = 0.05
 _CHUNK = 64 << 10
+_ids = itertools.count(1)  # Plans of two sessions may share a task, and its answers must not be confused.
 
 
 class Listener(Protocol):
@@ -40,7 +41,7 @@ class Session:
         sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self.sock, self.fd = sock, sock.fileno()
         self.alive = True
-        self.next_id = itertools.count(1).__next__
+        self.next_id = _ids.__next__
         self.listeners: dict[int, Listener] = {}
         self.patience: dict[str, float] = {}  # by endpoint
         self.spent: dict[int, int] = {}  # the CPU time that is yet to be reported, by plan

@@ -1,11 +1,12 @@
-"""The asyncio tasks that a plan starts. Each is charged to the plan, and notes whether its result was taken."""
+"""The asyncio tasks of a plan. Each is charged to the plan, and holds its steps' answers until its result is taken."""
 
 import asyncio
+import sys
 from collections.abc import Callable, Coroutine, Generator
 from typing import Any, TypeVar
 
 from . import _cpu
-from ._plan import Branch, branch, current
+from ._plan import Run, current, in_hand
 
 T = TypeVar("T")
 
@@ -24,28 +25,60 @@ class _Factory:
 
     def __call__(self, loop: asyncio.AbstractEventLoop, code: Any, **options: Any) -> asyncio.Future[Any]:
         if (scope := current.get()) and asyncio.iscoroutine(code):
-            return _PlanTask(_cpu.Metered(code, scope.run), loop=loop, **options)
+            return PlanTask(code, scope.run, loop=loop, **options)
         return self._earlier(loop, code, **options) if self._earlier else asyncio.Task(code, loop=loop, **options)
 
 
-class _PlanTask(asyncio.Task[T]):
-    def __init__(self, code: Coroutine[Any, Any, T], **options: Any) -> None:
-        self._branch = Branch(branch.get())
-        outer = branch.set(self._branch)  # The task copies the context.
+class PlanTask(asyncio.Task[T]):
+    """Its answers pass to the task that takes its result. In any other case they stay here, which fails the plan.
+
+    A done-callback runs whether or not the plan still waits, so it takes nothing. Those of asyncio itself do, for
+    the task that added them, since they are how `gather` and its like wait.
+    """
+
+    def __init__(self, code: Coroutine[Any, Any, T], run: Run, **options: Any) -> None:
+        self._answers: set[int] = set()
+        outer = in_hand.set(self._answers)  # The task copies the context.
         try:
-            super().__init__(code, **options)
+            super().__init__(_cpu.Metered(code, run), **options)
         finally:
-            branch.reset(outer)
+            in_hand.reset(outer)
+
+    def _hand_over(self) -> None:
+        in_hand.get(set()).update(self._answers)
 
     def __await__(self) -> Generator[Any, None, T]:
         yield from super().__await__()
         return self.result()
 
     def result(self) -> T:
-        self._branch.taken = self.done()
-        return super().result()
+        value = super().result()
+        if _cpu.in_turn() or _caller().startswith("asyncio."):
+            self._hand_over()
+        return value
 
     def exception(self) -> BaseException | None:
         """A task group asks only this of its tasks."""
-        self._branch.taken = self.done()
-        return super().exception()
+        if (error := super().exception()) is None and _caller() == "asyncio.taskgroups":
+            self._hand_over()
+        return error
+
+    def cancel(self, msg: object = None) -> bool:
+        """A queue's worker never returns. It has done all its work if the plan finds it idle."""
+        if _cpu.in_turn() and not _caller().startswith("asyncio.") and _awaits_empty_queue(self.get_coro()):
+            self._hand_over()
+        return super().cancel(msg)
+
+
+def _caller() -> str:
+    """Returns the module that has called the present method."""
+    frame = sys._getframe(1).f_back
+    return str(frame.f_globals.get("__name__")) if frame else ""
+
+
+def _awaits_empty_queue(code: object) -> bool:
+    while frame := getattr(code, "cr_frame", None):
+        if frame.f_code is asyncio.Queue.get.__code__:
+            return bool(frame.f_locals["self"].empty())
+        code = getattr(code, "cr_await", None)
+    return False

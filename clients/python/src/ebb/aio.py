@@ -265,7 +265,7 @@ def _start_in(scope: Scope, code: Callable[[], Awaitable[T]]) -> asyncio.Task[T]
         _running.remove(task)
         scope.returned(PlanEnded() if task.cancelled() else task.exception())
 
-    task = asyncio.create_task(run())
+    task = _tasks.PlanTask(run(), scope.run)
     _running.add(task)
     task.add_done_callback(report)
     return task
