@@ -98,6 +98,35 @@ def test_foreign_tokens_hold_up_no_others(ledger):
     assert recorder.close() and acknowledged == 1
 
 
+def test_a_backlog_waits_for_its_time_for_new_outcomes_or_for_close(ledger, monkeypatch):
+    recorder, batch = Outcomes(ledger.url), outcomes.BATCH
+
+    def record(count):
+        for _ in range(count):
+            recorder.record("t", 1)
+
+    def stops_at(count):
+        reached = recorder._changed.wait_for(lambda: recorder.acknowledged >= count, PATIENCE)
+        return reached and not recorder._changed.wait_for(lambda: recorder.acknowledged > count, 0.2)
+
+    monkeypatch.setattr(outcomes, "_GATHER", 10 * PATIENCE)
+    monkeypatch.setattr(outcomes.time, "sleep", lambda _: None)  # The first batch need not fill.
+    with recorder._changed:
+        record(5 * batch)
+        assert stops_at(batch)
+        record(batch // 4)
+        assert stops_at(2 * batch)
+    assert recorder.close(PATIENCE)
+
+
+def test_a_saved_backlog_is_paced_too(ledger, spool):
+    recorder, began = Outcomes(ledger.url), time.monotonic()
+    recorder._spool.save([{"token": "t", "outcome": 1}] * 6 * outcomes.BATCH)
+    recorder.send_saved()
+    await_empty(spool)
+    assert recorder.acknowledged == 6 * outcomes.BATCH and time.monotonic() - began >= 5 * outcomes._GATHER
+
+
 def test_background_threads_import_nothing_so_a_fork_finds_no_module_locked(ledger):
     code = """if True:
         import ebb, sys, threading

@@ -19,6 +19,7 @@ class AgentOutcomes(Outcomes):
     def _finish(self) -> None:
         give_up = time.monotonic() + _AFTER_EXIT
         with self._changed:
+            self._hurry(_AFTER_EXIT)
             # The agent's room is limited, so a backlog is sent in the usual way for as long as that works.
             while len(self._waiting) > BATCH and (wait := min(give_up, self._moved + _STALL) - time.monotonic()) > 0:
                 self._changed.wait(wait)

@@ -24,7 +24,8 @@ from urllib.parse import urlsplit
 
 BATCH = 1000
 MOST_WAITING = 100 * BATCH
-_GATHER = 0.1  # seconds for which a batch fills
+_GATHER = 0.1  # seconds for which a batch fills, and the most between two of a backlog
+_EARN_A_BATCH = BATCH // 4  # new outcomes, so that a backlog goes four times as fast as they come
 _RETRY = 1.0  # seconds between tries
 _ANSWER_WITHIN = 15.0  # seconds; a server answers within 10
 _RESEND = 10.0  # seconds between looks for what other processes have saved
@@ -140,6 +141,8 @@ class Outcomes:
         self._waiting = _Queue()
         self._changed = threading.Condition()
         self._sending = self._passed_on = False
+        self._since_batch = 0  # outcomes recorded
+        self._hurry_until = 0.0
         self._resending = threading.Lock()
         self._resend_due = 0.0
         self._moved = 0.0  # when sending began, or the ledger last took an outcome
@@ -161,6 +164,9 @@ class Outcomes:
                 raise ValueError(f"ebb: an outcome's name must match {_NAME.pattern}, unlike {name!r:.80}")
             entry = {"token": token, "name": name, "value": float(outcome)}
         with self._changed:
+            self._since_batch += 1
+            if self._since_batch == _EARN_A_BATCH:
+                self._changed.notify_all()
             if len(self._waiting) >= MOST_WAITING:
                 if self.dropped % BATCH == 0:
                     log.error("ebb: dropping outcomes, since %d await the ledger", MOST_WAITING)
@@ -178,10 +184,25 @@ class Outcomes:
     def close(self, timeout: float = 30.0) -> bool:
         """Waits for the ledger, and returns whether it has answered for every outcome of this process's."""
         with self._changed:
+            self._hurry(timeout)
             return self._changed.wait_for(lambda: not self._waiting, timeout) and not (self.dropped or self._passed_on)
+
+    def _hurry(self, seconds: float) -> None:
+        """Lifts the pace for someone who waits for the present backlog. The lock must be held."""
+        if self._waiting:
+            self._hurry_until = time.monotonic() + seconds
+            self._changed.notify_all()
+
+    def _pace(self) -> None:
+        """Spaces the batches of a backlog, so that it does not crowd out baseline. The lock must be held."""
+        self._changed.wait_for(
+            lambda: self._since_batch >= _EARN_A_BATCH or time.monotonic() < self._hurry_until, _GATHER
+        )
 
     def _finish(self) -> None:
         """Runs when the process has nothing else left to do."""
+        with self._changed:
+            self._hurry(_AFTER_EXIT)
         if self._become_sender():
             self._send_all(give_up=time.monotonic() + _AFTER_EXIT)
         else:
@@ -206,8 +227,11 @@ class Outcomes:
         for file in files:
             try:
                 saved = json.loads(file.read_bytes())["outcomes"]
-                again = [self._send(saved[at : at + BATCH], _ANSWER_WITHIN) for at in range(0, len(saved), BATCH)]
-                if not any(again):
+                again = []
+                for at in range(0, len(saved), BATCH):
+                    time.sleep(_GATHER if at else 0)
+                    again += self._send(saved[at : at + BATCH], _ANSWER_WITHIN)
+                if not again:
                     file.unlink()
             except FileNotFoundError:
                 pass
@@ -227,7 +251,7 @@ class Outcomes:
         while (left := give_up - time.monotonic() - pause) > 0:
             time.sleep(pause)
             with self._changed:
-                batch = self._waiting.take(time.monotonic())
+                batch, self._since_batch = self._waiting.take(time.monotonic()), 0
             again = self._send(batch, min(left, _ANSWER_WITHIN)) if batch else []
             if len(again) < len(batch) and time.monotonic() >= self._resend_due:
                 self.send_saved()
@@ -235,10 +259,12 @@ class Outcomes:
                 self._waiting.settle(again, time.monotonic() + _RETRY)
                 self._changed.notify_all()
                 if not self._waiting:
-                    self._sending = False
+                    self._sending, self._hurry_until = False, 0.0
                     return
                 if len(again) < len(batch):
                     self._moved = time.monotonic()
+                    if len(batch) == BATCH:
+                        self._pace()
             pause = _RETRY if again and len(again) == len(batch) else _GATHER if len(batch) < BATCH else 0.0
         self._sending = False
 

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -20,6 +21,8 @@ import java.util.stream.Stream;
 final class Outcomes {
   private static final int BATCH = 1000;
   private static final int MOST_WAITING = 100 * BATCH;
+  /** New outcomes that earn a backlog one batch, so that it goes four times as fast as they come. */
+  private static final int EARN_A_BATCH = BATCH / 4;
   private static final long GATHER = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long RETRY = TimeUnit.SECONDS.toNanos(1);
   private static final long RESEND = TimeUnit.SECONDS.toNanos(10);
@@ -37,6 +40,8 @@ final class Outcomes {
   private List<String> batch = List.of();
   private long retryDue = System.nanoTime();
   private long dropped;
+  private int sinceBatch;
+  private int flushing;
   private boolean saved;
   private volatile boolean ended;
 
@@ -62,6 +67,9 @@ final class Outcomes {
   }
 
   private synchronized void enqueue(String outcome) {
+    if (++sinceBatch == EARN_A_BATCH) {
+      notifyAll();
+    }
     if (ended) { // Another shutdown hook may still be finishing requests.
       saved = true;
       spool.save(List.of(outcome));
@@ -81,11 +89,21 @@ final class Outcomes {
   }
 
   synchronized boolean flush(Duration timeout) throws InterruptedException {
-    long until = System.nanoTime() + timeout.toNanos();
-    while (waiting() > 0 && until - System.nanoTime() > 0) {
-      TimeUnit.NANOSECONDS.timedWait(this, until - System.nanoTime());
+    flushing++;
+    notifyAll();
+    try {
+      await(() -> waiting() == 0, timeout.toNanos());
+    } finally {
+      flushing--;
     }
     return waiting() == 0 && dropped == 0 && !saved;
+  }
+
+  private synchronized void await(BooleanSupplier condition, long nanos) throws InterruptedException {
+    long until = System.nanoTime() + nanos;
+    while (!condition.getAsBoolean() && until - System.nanoTime() > 0) {
+      TimeUnit.NANOSECONDS.timedWait(this, until - System.nanoTime());
+    }
   }
 
   void close() throws InterruptedException {
@@ -124,22 +142,39 @@ final class Outcomes {
 
   private void sendAll() {
     while (!ended) {
-      List<String> sending = takeBatch();
-      List<String> left = sending.isEmpty() ? sending : send(sending);
-      settle(left);
+      sendNext();
       if (System.nanoTime() - resendDue >= 0) {
         resendDue = System.nanoTime() + RESEND;
         spool.drain(this::sendWhole);
       }
-      if (!left.isEmpty() && left.size() == sending.size()) {
-        LockSupport.parkNanos(RETRY);
-      } else if (sending.size() < BATCH) {
-        LockSupport.parkNanos(GATHER);
-      }
+    }
+  }
+
+  /** Sends one batch, if any outcome waits, and returns when the next may go. */
+  private void sendNext() {
+    List<String> sending = takeBatch();
+    List<String> left = sending.isEmpty() ? sending : send(sending);
+    settle(left);
+    if (!left.isEmpty() && left.size() == sending.size()) {
+      LockSupport.parkNanos(RETRY);
+    } else if (sending.size() < BATCH) {
+      LockSupport.parkNanos(GATHER);
+    } else {
+      pace();
+    }
+  }
+
+  /** Spaces the batches of a backlog, so that it does not crowd out baseline, unless someone waits for it. */
+  private void pace() {
+    try {
+      await(() -> flushing > 0 || sinceBatch >= EARN_A_BATCH, GATHER);
+    } catch (InterruptedException ignored) {
+      // Nothing interrupts the sender.
     }
   }
 
   private synchronized List<String> takeBatch() {
+    sinceBatch = 0;
     batch = new ArrayList<>();
     while (batch.size() < BATCH && !fresh.isEmpty()) {
       batch.add(fresh.remove());
@@ -162,6 +197,7 @@ final class Outcomes {
     boolean whole = true;
     for (int at = 0; at < outcomes.size(); at += BATCH) {
       whole &= send(outcomes.subList(at, Math.min(at + BATCH, outcomes.size()))).isEmpty();
+      sendNext();
     }
     return whole;
   }
