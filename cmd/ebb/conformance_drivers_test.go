@@ -92,6 +92,9 @@ func goDriver(t testing.TB, relay string) driver {
 	}
 }
 
+// giveUps has, by user, how a Go plan stops waiting for its call. The gate does that for it, and then answers with success.
+var giveUps sync.Map
+
 func goPlans(user string) ebb.Plans[string] {
 	call := func(ctx context.Context, prefix any, stage string) (string, error) {
 		var reply []byte
@@ -142,10 +145,8 @@ func goPlans(user string) ebb.Plans[string] {
 		},
 		"impatient": func(ctx context.Context) (string, error) {
 			brief, stop := context.WithCancel(ctx)
-			time.AfterFunc(time.Millisecond, stop)
-			if _, err := call(brief, "", "wide"); err == nil {
-				return "", errors.New("the timer was slower than the call")
-			}
+			giveUps.Store(user, stop)
+			_, _ = call(brief, "", "wide")
 			time.Sleep(100 * time.Millisecond)
 			return "partial", nil
 		},

@@ -165,6 +165,10 @@ func (s *suite) startGate(pool, shard string, takes time.Duration) *gate.Gate {
 		if hook := s.onCall.Load(); hook != nil {
 			(*hook)()
 		}
+		if giveUp, impatient := giveUps.LoadAndDelete(string(request)); impatient {
+			giveUp.(context.CancelFunc)()
+			ctx = context.WithoutCancel(ctx)
+		}
 		if takes == 0 || pool == "patchy" && calls.Add(1)%50 == 1 || !wait.Sleep(ctx, takes) {
 			return nil, errors.New("no answer")
 		}

@@ -8,6 +8,6 @@ package io.github.lanternfeed.ebb;
  */
 @FunctionalInterface
 public interface Plan<T> {
-  /** Makes every call through the scope. */
+  /** Makes every call through the scope. A plan that returns null fails, though a part of one may do so. */
   T run(Scope scope) throws Exception;
 }

@@ -3,6 +3,7 @@ package io.github.lanternfeed.ebb;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -166,7 +167,8 @@ final class Race<T> implements Session.Listener {
         cancelPlan();
       }
     }
-    new Scope(started, scope, 0, 1, "").start(whole -> plans.get(name).run(whole), value -> keep(started, value));
+    Plan<T> plan = whole -> Objects.requireNonNull(plans.get(name).run(whole), "ebb: the plan returned null");
+    new Scope(started, scope, 0, 1, "").start(plan, value -> keep(started, value));
   }
 
   private synchronized void keep(Run from, T value) {

@@ -216,6 +216,15 @@ final class ClientTest {
     check(List.of(returned.integer(), returned.integer()), List.of(7L, 1L));
   }
 
+  void testAPlanThatThrowsOrReturnsNullFails() throws Exception {
+    for (Plan<String> plan : List.<Plan<String>>of(scope -> List.<String>of().get(0), scope -> null)) {
+      begin(plan);
+      startPlan(PATIENCE, Duration.ZERO);
+      Fields returned = expect(Frame.RETURN);
+      check(List.of(returned.integer(), returned.integer(), returned.text().isEmpty()), List.of(7L, 0L, false));
+    }
+  }
+
   void testAFirstChoiceThatEndsLateDoesNotReplaceTheSecond() throws Exception {
     BlockingQueue<CompletableFuture<String>> runs = new LinkedBlockingQueue<>();
     final CompletableFuture<Result<String>> reply = begin(scope -> {
@@ -275,6 +284,22 @@ final class ClientTest {
       recorder.record("t", "clicks", 1);
       check(recorder.flush(PATIENCE), true);
       check(bodies.poll(), "{\"outcomes\":[{\"token\":\"t\",\"name\":\"clicks\",\"value\":1.0}]}");
+    } finally {
+      server.stop(0);
+    }
+  }
+
+  void testABacklogIsSentAtTenBatchesPerSecond() throws Exception {
+    BlockingQueue<String> bodies = new LinkedBlockingQueue<>();
+    HttpServer server = ledger(0, bodies);
+    try (EbbClient recorder = new EbbClient("127.0.0.1:" + server.getAddress().getPort())) {
+      Collections.nCopies(20_000, "t").forEach(token -> recorder.record(token, 1));
+      long began = System.nanoTime();
+      int left = 20 - bodies.drainTo(new ArrayDeque<>());
+      for (int batch = 0; batch < left; batch++) {
+        check(bodies.poll(PATIENCE.toSeconds(), TimeUnit.SECONDS) != null, true);
+      }
+      check(System.nanoTime() - began > TimeUnit.MILLISECONDS.toNanos(100L * (left - 3)), true);
     } finally {
       server.stop(0);
     }

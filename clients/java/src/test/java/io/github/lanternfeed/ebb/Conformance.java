@@ -103,7 +103,7 @@ final class Conformance {
       case "feed" -> this::feed;
       case "late" -> scope -> call(scope, "slow");
       case "halfway" -> scope -> call(scope, "model") + call(scope, "slow");
-      case "failed" -> scope -> List.<String>of().get(0);
+      case "failed" -> scope -> null;
       case "partial" -> scope -> orPartial(send(scope, "flaky"));
       case "unawaited" -> scope -> goOnWithout(scope, "slow", 5);
       case "impatient" -> scope -> goOnWithout(scope, "wide", 100);
