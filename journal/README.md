@@ -47,6 +47,7 @@ One file for each design decision: the problem, what was tried, and what failed.
 - [Plans whose outcomes have different units](worth-and-units.md)
 - [Filling a model server's batches](batching.md)
 - [Cheaper extra calls](cheaper-calls.md)
+- [What each command costs, on large and bad input](cost-of-commands.md)
 - [A gate leaves Go's monitor thread asleep](the-monitor-thread.md)
 - [Large calls through the relay](large-frames.md)
 - [Large calls go straight to the gate](direct-payloads.md)

@@ -61,3 +61,14 @@ The figure counts from the replicas' return, which is 2.5 s before any controlle
 
 The same ignorance of time let a successor repeat a cutoff that was hours old. It now uses the saved p99 only if a relay still holds a lease under those terms, and otherwise waits for 200 requests.
 The first attempt kept the saved p99 and let the usual short windows lower it. Those err upwards on purpose, and at 100 requests/s gave a cutoff of 40 ms against a p99 of 30.
+
+## Each case as it stands
+
+| Case | What happens |
+|---|---|
+| Slices would be smaller than one draw | Relays take turns of 10 s. A draw larger than the whole cap is never admitted. |
+| A relay is lost | Another gets a quarter of its slice within 2 s, and the rest after about 6 s. |
+| The leader changes, or the cluster is new | No slice grows for 5.5 s. If an election takes over about a second, a quarter of each is lost for that time, or up to 30% of the cap if slices were moving. |
+| The controllers were down | Each relay gets about three quarters of its slice back at once. |
+| The controllers' disks hang | Lapsed slices stay unused. |
+| A leader or dispatcher runs 0.3 | Gates get slices of the cap, and enforce them. |

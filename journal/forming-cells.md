@@ -78,3 +78,23 @@ That is little beside the write to each client, which stays as long as a loss is
 - A restart that starts new hosts before it stops old ones still moves 17 of 1,025. Holding moves back while a pool is nearly even changed nothing, because the moves are in small shards.
 - An old client was to be refused once in 10 minutes. Against the released binary that one refusal went unlogged: it came just after the warning about the relay's restart.
 - We meant to run formed cells on one queue of events, which would have taken one core for the whole fleet. Epochs no longer than the fastest message keep them parallel and exact. 3,000 hosts took 8 to 12 minutes on a machine with several times more work than cores.
+
+## The rules as they stand
+
+Ebb aims for at most 100 gates in a cell, and half a core of dispatching load, at 25 µs a call and 1 ns a byte. It opens cells at once, and closes them after 5 minutes under half of both.
+
+It also keeps at least 25 gates in a cell, and at most 4 dispatchers on a gate, so a small pool or shard limits the number of cells. Those two rules give way if a cell would pass 300 gates or one core.
+A gate is then shared by up to 64 cells, and further cells go without its pool or shard. There are at most 4,096 formed cells, and no more than there are clients.
+
+A relay that uses over half a core, and more than its zone's mean, passes its newest cells to other relays.
+
+### Gates
+
+The leader divides each pool and shard evenly among the cells, which share hosts if there are too few. The assignment survives the loss of the leader or any relay. In a fleet of over 100 gates, a new one waits up to 350 ms for its cell.
+
+A lost gate's place is kept for 30 s, so a restart moves no other gate. A cell that loses its only host of a shard goes without for that long. A gate that does move drops its extra work in progress.
+
+### Clients
+
+A client starts in a cell picked by a hash. Relays then move a few clients at a time, each at most once in 30 s, to match the cells' demand to their cores.
+A client is never split, so one that sends more than a cell's share overloads its cell.

@@ -43,3 +43,25 @@ and two thirds of its time was in the detector's handling of the large buffers. 
 
 A tester, a model, ran new relays with old gates and clients. An old gate ignores a job that a later one has overtaken, so a third of its large calls were late. Frames now pass each other only
 toward a peer that reads pieces, and a call that is handed back for an old gate gets a new id. An old client dropped its connection for replies of over 4 MiB, so each client now states its limit.
+
+## Every size, with 0.3's figures
+
+A cell is the hop's CPU for a call in µs, and then its median time in ms. The runs alternated with 0.3.
+
+| Size, calls a second | Ebb 0.3 | Through the relay | Straight to the gate | nginx | HAProxy |
+|---|---|---|---|---|---|
+| 2 KB, 4,000 | 124; 0.65 | 126; 0.65 | | 156; 0.76 | 154; 0.75 |
+| 64 KB, 2,000 | 247; 1.1 | 229; 1.1 | | 233; 1.1 | 281; 1.2 |
+| 256 KB, 800 | 602; 1.6 | 430; 1.2 | | 500; 1.6 | 620; 1.8 |
+| 1 MB, 300 | 1,746; 3.3 | 1,157; 2.7 | 371; 2.3 | 1,331; 3.8 | 1,930; 5.5 |
+| 16 MB, 20 | Refused | 14,241; 50 | 3,441; 52 | 17,122; 43 | 24,939; 68 |
+| 2 KB with TLS | 142; 0.71 | 149; 0.76 | | 197; 1.2 | 193; 1.0 |
+| 64 KB with TLS | 300; 1.2 | 329; 1.4 | | 373; 1.7 | 407; 2.7 |
+| 256 KB with TLS | 759; 2.3 | 565; 2.0 | | 827; 3.2 | 1,125; 19 |
+| 1 MB with TLS | 2,335; 6.8 | 1,728; 5.0 | 401; 3.4 | 2,445; 11 | Overloaded |
+| 16 MB with TLS | Refused | 26,569; 83 | 3,161; 60 | 34,084; 160 | Overloaded |
+
+- Calls of 512 KiB and more go [straight to the gate](../docs/dispatch.md#large-calls) wherever they can, so the command gives that column for them. It is from a second run, in which nginx took 1,456 µs at 1 MB.
+- A forwarder that only copies bytes takes 909 µs at 1 MB. So the aim of half of 0.3's CPU through the relay is below this VM's floor.
+- With TLS, under 1% of nginx's calls of 2 KB took over 100 ms, and are left out.
+- Calls of 2 KB have a p99 of about 2.6 ms. Beside 100 calls of 1 MB a second from the same client it is 3.0 ms, and beside 8 of 16 MB it is 7 to 21 ms (`--clients 1 --gates 2 --client-cores 2-5 --host-cores 14-17 dispatcher:1000:2048:100:1048576`).

@@ -97,3 +97,12 @@ A relay may push 8 times to each client and then once a second; beyond that, new
 | No frame at all from such a large relay, which sends a heartbeat after 500 ms of quiet | 800 ms after the last one. Longer if it has lately been slow |
 | The relay answers, but cannot reach the leader | When the lease falls under 2.2 s, again after 1 s if there is a third relay, and then every 2 to 6 s until a relay has one to give. From the third move on, a client first waits up to 70 s for the answers to its records |
 | The relay answers, but cannot reach the ledger | At the first failed record after 5 to 10 s of failures, so 8 to 14 s after the last acknowledgement. The wait doubles with each such move, up to 1 to 2 minutes, until a record gets through. A relay also says so in its first grant. The client then passes over up to two more such relays, or turns straight back if it has only returned to its first |
+
+## When a client or gate leaves its relay
+
+| Failure | When the peer fails over |
+|---|---|
+| The connection closes | Within 50 ms |
+| The relay does not answer | 300 ms after a renewal, or within about a second on a relay with over 1,000 clients. Both grow after slow answers. |
+| It cannot reach the leader | When the lease has under 2.2 s left, and then with a backoff of up to 6 s. From the third move, a client first waits up to 70 s for its records' answers. |
+| It cannot reach the ledger | 8 to 14 s after the last acknowledgement, and then with a backoff of up to 2 minutes |
