@@ -19,6 +19,8 @@ import (
 	"github.com/lanternfeed/ebb"
 	"github.com/lanternfeed/ebb/gate"
 	"github.com/lanternfeed/ebb/internal/base/slowtest"
+	"github.com/lanternfeed/ebb/internal/client/choose"
+	"github.com/lanternfeed/ebb/internal/client/script"
 	"github.com/lanternfeed/ebb/internal/ops/server"
 )
 
@@ -130,14 +132,12 @@ func (v *valve) forward(ctx context.Context, to string) {
 func TestAReplicaThatReadsNothingCostsNoRequestAndNoMemory(t *testing.T) {
 	slowtest.Sweep(t)
 	const attempts, payload = 1000, 256 << 10
-	c, first := startClusterOf(t, clusterConfig, overloading)
-	_ = first.Close()
+	relays := []string{startServer(t, clusterConfig).RelayAddr()}
 	v, behind := &valve{Listener: listen(t)}, listen(t)
 	defer v.Close()
 	_ = behind.Close() // Its port is for the gate.
 	replica, err := gate.New(gate.Config{
-		Pool: "model", Slots: 32, Listen: behind.Addr().String(), Advertise: v.Addr().String(),
-		Relays: []string{c.server.RelayAddr()}, Logger: silent,
+		Pool: "model", Slots: 32, Listen: behind.Addr().String(), Advertise: v.Addr().String(), Relays: relays, Logger: silent,
 	})
 	if err != nil {
 		t.Fatal(err)
@@ -145,37 +145,42 @@ func TestAReplicaThatReadsNothingCostsNoRequestAndNoMemory(t *testing.T) {
 	defer replica.Close()
 	replica.HandleOpaque(func(context.Context, string, []byte) ([]byte, error) { return nil, nil })
 	go v.forward(t.Context(), behind.Addr().String())
-	eventually(t, "the replica served", func() bool { return replica.Stats().Finished > 0 })
 
-	v.shut.Store(true)
-	heap, goroutines := liveHeap(), runtime.NumGoroutine()
+	// Prices would soon stop a plan that never finishes, and leave the bounds untried.
+	plan := &choose.Plan{Name: "better", Stages: []choose.Stage{{Name: "model", Pool: "model", Cost: time.Millisecond}}}
+	client, err := ebb.New(ebb.Config{Relays: relays, Logger: silent, Script: script.Script{Decide: func(*choose.Input) choose.Decision {
+		return choose.Decision{Plan: plan, About: plan.Name, Reason: choose.Chosen, Value: 1, Cutoff: 200 * time.Millisecond}
+	}}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
 	var attempted atomic.Int64
-	burst := func() {
+	request := func() (ebb.Result[string], error) {
+		return ebb.Do(t.Context(), client, ebb.Request{},
+			func(context.Context) (string, error) { time.Sleep(10 * time.Millisecond); return "base", nil },
+			ebb.Plans[string]{"better": func(ctx context.Context) (string, error) {
+				attempted.Add(1)
+				return "more", ebb.Stage(ctx, "model").Invoke(ctx, "/m/M", wrapperspb.Bytes(make([]byte, payload)), &emptypb.Empty{})
+			}})
+	}
+	eventually(t, "the replica served", func() bool { res, _ := request(); return res.Value == "more" })
+
+	heap, goroutines := liveHeap(), runtime.NumGoroutine()
+	v.shut.Store(true)
+	attempted.Store(0)
+	eventually(t, "the plans were attempted", func() bool {
 		var callers sync.WaitGroup
 		for range 50 {
 			callers.Go(func() {
-				res, err := ebb.Do(t.Context(), c.client, ebb.Request{},
-					func(context.Context) (string, error) { time.Sleep(10 * time.Millisecond); return "base", nil },
-					ebb.Plans[string]{"better": func(ctx context.Context) (string, error) {
-						attempted.Add(1)
-						return "more", ebb.Stage(ctx, "model").Invoke(ctx, "/m/M", wrapperspb.Bytes(make([]byte, payload)), &emptypb.Empty{})
-					}})
-				if err != nil || res.Value != "base" {
+				if res, err := request(); err != nil || res.Value != "base" {
 					t.Errorf("got %+v, %v", res, err)
 				}
 			})
 		}
 		callers.Wait()
-	}
-	// A plan that never finishes is soon only explored, so a slow machine makes few attempts a second.
-	for goal := int64(attempts / 10); goal <= attempts; goal += attempts / 10 {
-		eventually(t, "more plans were attempted", func() bool {
-			if attempted.Load() < goal {
-				burst()
-			}
-			return attempted.Load() >= goal
-		})
-	}
+		return attempted.Load() >= attempts
+	})
 	eventually(t, "the plans' goroutines ended", func() bool { return runtime.NumGoroutine() < goroutines+attempts/10 })
 	if grown := liveHeap() - heap; grown > attempts*payload/10 {
 		t.Errorf("the heap grew by %d MB", grown>>20)
