@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
@@ -36,7 +37,7 @@ type anchor struct {
 // mark is a file that only one folder has.
 type mark struct {
 	path string
-	info vfs.FileInfo
+	info fs.FileInfo // nil on a disk in memory
 	// missed stays set if the folder comes back, since whatever failed meanwhile says nothing about its files.
 	missed atomic.Bool
 }
@@ -60,7 +61,7 @@ func (a *anchor) check() error {
 	if m == nil {
 		return nil
 	}
-	if a.away() {
+	if a.away(m) {
 		m.missed.Store(true)
 	}
 	if m.missed.Load() {
@@ -69,14 +70,14 @@ func (a *anchor) check() error {
 	return nil
 }
 
-// away says whether the path leads, just now, to another folder than the marked one.
-func (a *anchor) away() bool {
-	m := a.mark.Load()
-	if m == nil {
-		return false
+// away says whether the path leads, just now, to another folder than m's.
+func (a *anchor) away(m *mark) bool {
+	if m.info == nil {
+		_, err := a.fs.Stat(m.path)
+		return errors.Is(err, fs.ErrNotExist)
 	}
-	info, err := a.fs.Stat(m.path)
-	return errors.Is(err, fs.ErrNotExist) || err == nil && (info.DeviceID() != m.info.DeviceID() || inode(info) != inode(m.info))
+	info, err := os.Stat(m.path)
+	return errors.Is(err, fs.ErrNotExist) || err == nil && !os.SameFile(info, m.info)
 }
 
 // claim locks the folder that the path leads to, and makes it if need be. Unless it may change folders, that must be the marked one.
@@ -93,7 +94,7 @@ func (a *anchor) claim(mayChange bool) error {
 		if err := raftlog.MakeDir(a.fs, a.dir); err != nil {
 			return err
 		}
-	} else if a.away() {
+	} else if m := a.mark.Load(); m != nil && a.away(m) {
 		return fmt.Errorf("%s is not the folder that was opened; bring that back, or restart the node to use this one", a.dir)
 	}
 	lock, err := a.fs.Lock(a.fs.PathJoin(a.dir, lockFile))
@@ -113,7 +114,7 @@ func (a *anchor) settle() (another bool, err error) {
 	if err := a.leave(m.path); err != nil {
 		return false, err
 	}
-	if m.info, err = a.fs.Stat(m.path); err != nil {
+	if m.info, err = os.Stat(m.path); err != nil && vfs.Root(a.fs) == vfs.Default {
 		return false, err
 	}
 	a.mark.Store(m)
@@ -131,11 +132,7 @@ func (a *anchor) leave(mark string) error {
 			return a.fs.Rename(a.fs.PathJoin(a.dir, name), mark)
 		}
 	}
-	file, err := a.fs.Create(mark, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	return file.Close()
+	return raftlog.WriteFile(a.fs, mark, nil)
 }
 
 func (a *anchor) release() error {

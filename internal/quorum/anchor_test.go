@@ -94,9 +94,7 @@ func TestACopyOfTheFolderIsAnotherFolder(t *testing.T) {
 	a := &anchor{fs: vfs.Default, dir: root + "/node"}
 	must(0, a.claim(true))
 	defer func() { must(0, a.release()) }()
-	if must(a.settle()); inode(a.mark.Load().info) == 0 {
-		t.Skip("this system does not number files")
-	}
+	must(a.settle())
 	must(0, os.CopyFS(root+"/copy", os.DirFS(a.dir)))
 	must(0, errors.Join(a.check(), os.Rename(a.dir, root+"/hidden"), os.Rename(root+"/copy", a.dir)))
 	if err := a.check(); !errors.Is(err, errMoved) {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
@@ -29,8 +30,8 @@ type outcome struct {
 // applyLoop applies committed entries, which Raft releases only once they are in the local log.
 func (r *replica) applyLoop() error {
 	var unflushed int64
-	flushing := make(chan struct{}, 1)
-	defer func() { flushing <- struct{}{} }()
+	var flushing sync.WaitGroup
+	defer flushing.Wait()
 	for jobs := r.applies.take(r.ctx); jobs != nil; jobs = r.applies.take(r.ctx) {
 		for _, m := range jobs {
 			var outcomes []outcome
@@ -54,11 +55,8 @@ func (r *replica) applyLoop() error {
 			// Waiting for the one before bounds memory when the disk is slow.
 			if unflushed >= r.cfg.RetainBytes/2 || applied.Roster.GetVersion() != before.Roster.GetVersion() {
 				unflushed = 0
-				flushing <- struct{}{}
-				go func() {
-					r.flush(applied.Index)
-					<-flushing
-				}()
+				flushing.Wait()
+				flushing.Go(func() { r.flush(applied.Index) })
 			}
 		}
 	}

@@ -72,23 +72,14 @@ func (r *replica) reserve(ctx context.Context, cost int64) error {
 	if err := ctx.Err(); err != nil || r.room.TryAcquire(cost) {
 		return err
 	}
-	ctx, cancel := r.within(ctx)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	defer context.AfterFunc(r.ctx, cancel)()
 	err := r.room.Acquire(ctx, cost)
 	if r.ctx.Err() != nil {
 		return r.ended(ErrNotLeader)
 	}
 	return err
-}
-
-// within returns a context that also ends with the session.
-func (r *replica) within(ctx context.Context) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancel(ctx)
-	stop := context.AfterFunc(r.ctx, cancel)
-	return ctx, func() {
-		stop()
-		cancel()
-	}
 }
 
 // ConfirmLeader returns the term once a majority has confirmed, after the call

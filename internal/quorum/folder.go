@@ -2,11 +2,10 @@ package quorum
 
 import (
 	"context"
-	"crypto/rand"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/rand/v2"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -52,11 +51,7 @@ type folder struct {
 }
 
 // randomID is never zero, nor one of the two largest values, which Raft reserves.
-func randomID() uint64 {
-	var b [8]byte
-	_, _ = rand.Read(b[:]) // never fails
-	return binary.LittleEndian.Uint64(b[:])>>1 | 1
-}
+func randomID() uint64 { return rand.Uint64()>>1 | 1 }
 
 func newFolder(cfg *Config) *folder {
 	return &folder{cfg: cfg, receipts: receipts{fs: cfg.FS, path: cfg.path(syncedFile)}}

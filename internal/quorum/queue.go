@@ -1,43 +1,30 @@
 package quorum
 
-import (
-	"context"
-	"sync"
+import "context"
 
-	"github.com/lanternfeed/ebb/internal/base/wait"
-)
-
-// queue hands work from the loop to one worker without ever blocking the loop.
+// queue hands work from the loop, which alone may push, to one worker. It never blocks the loop.
 // Raft's flow control bounds what it holds.
-type queue[T any] struct {
-	mu    sync.Mutex
-	items []T
-	wake  wait.Signal
-}
+type queue[T any] chan []T
 
-func newQueue[T any]() *queue[T] { return &queue[T]{wake: wait.NewSignal()} }
+func newQueue[T any]() queue[T] { return make(queue[T], 1) }
 
-func (q *queue[T]) push(item T) {
-	q.mu.Lock()
-	q.items = append(q.items, item)
-	q.mu.Unlock()
-	q.wake.Raise()
+func (q queue[T]) push(item T) {
+	select {
+	case waiting := <-q:
+		q <- append(waiting, item)
+	default:
+		q <- []T{item}
+	}
 }
 
 // take waits for items and returns all of them, or none once ctx has ended.
-func (q *queue[T]) take(ctx context.Context) []T {
-	for ctx.Err() == nil {
-		q.mu.Lock()
-		items := q.items
-		q.items = nil
-		q.mu.Unlock()
-		if len(items) > 0 {
+func (q queue[T]) take(ctx context.Context) []T {
+	select {
+	case items := <-q:
+		if ctx.Err() == nil {
 			return items
 		}
-		select {
-		case <-q.wake:
-		case <-ctx.Done():
-		}
+	case <-ctx.Done():
 	}
 	return nil
 }

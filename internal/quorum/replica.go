@@ -32,8 +32,8 @@ type replica struct {
 	cluster uint64
 
 	tasks   chan func() // run by the loop
-	appends *queue[appendJob]
-	applies *queue[*raftpb.Message]
+	appends queue[appendJob]
+	applies queue[*raftpb.Message]
 	workers sync.WaitGroup
 
 	flushed  atomic.Uint64 // the database is durable up to here

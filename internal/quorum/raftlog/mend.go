@@ -19,10 +19,7 @@ import (
 // Mend repairs each frame in dir that has one flipped bit, which its checksum pins down, and
 // reports a last write that Open is about to drop. Call it before Open.
 func Mend(fs vfs.FS, dir string, log *slog.Logger) error {
-	if err := MakeDir(fs, dir); err != nil {
-		return err
-	}
-	names, err := fs.List(dir)
+	names, err := MakeAndList(fs, dir)
 	if err != nil {
 		return err
 	}

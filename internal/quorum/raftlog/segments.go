@@ -26,10 +26,7 @@ type segment struct {
 // Open reads the log in dir, or starts an empty one. It writes and syncs, so it
 // fails while the disk does.
 func Open(fs vfs.FS, dir string, segmentSize int64) (*Log, error) {
-	if err := MakeDir(fs, dir); err != nil {
-		return nil, err
-	}
-	names, err := fs.List(dir)
+	names, err := MakeAndList(fs, dir)
 	if err != nil {
 		return nil, err
 	}
@@ -106,13 +103,7 @@ func ReadFile(fs vfs.FS, path string) ([]byte, error) {
 		return nil, err
 	}
 	defer file.Close()
-	info, err := file.Stat()
-	if err != nil || info.Size() == 0 {
-		return nil, err
-	}
-	data := make([]byte, info.Size())
-	_, err = io.ReadFull(file, data)
-	return data, err
+	return io.ReadAll(file)
 }
 
 // SyncDir makes the creation, renaming and removal of dir's files durable.
@@ -136,6 +127,14 @@ func MakeDir(fs vfs.FS, dir string) error {
 		return err
 	}
 	return SyncDir(fs, parent)
+}
+
+// MakeAndList returns the names in dir, which it creates if need be.
+func MakeAndList(fs vfs.FS, dir string) ([]string, error) {
+	if err := MakeDir(fs, dir); err != nil {
+		return nil, err
+	}
+	return fs.List(dir)
 }
 
 // FolderBytes returns the size of all that is under dir. It passes over files that vanish while it counts.

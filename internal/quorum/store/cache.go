@@ -1,9 +1,7 @@
 package store
 
 import (
-	"errors"
 	"net/url"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -62,34 +60,14 @@ func (c Cache) linkHeld(dir string, next func() (*pb.QuorumChunk, error)) (*pb.Q
 	}
 }
 
-func (c Cache) keepOnly(stamps map[string]bool) (err error) {
-	for _, stamp := range c.Stamps() {
-		if !stamps[stamp] {
-			err = errors.Join(err, c.FS.Remove(c.FS.PathJoin(c.dir(), stamp)))
-		}
-	}
-	return err
+func (c Cache) keepOnly(stamps map[string]bool) error { return removeAllBut(c.FS, c.dir(), stamps) }
+
+// othersBytes returns the size of the other lenders' tables.
+func (c Cache) othersBytes() uint64 {
+	all := raftlog.FolderBytes(c.FS, c.Root)
+	return all - min(all, c.Bytes())
 }
 
-// others returns the folders of the other lenders.
-func (c Cache) others() []string {
-	dirs, _ := c.FS.List(c.Root) // There may be none.
-	for i, name := range dirs {
-		dirs[i] = c.FS.PathJoin(c.Root, name)
-	}
-	return slices.DeleteFunc(dirs, func(dir string) bool { return dir == c.dir() })
-}
-
-func (c Cache) othersBytes() (total uint64) {
-	for _, dir := range c.others() {
-		total += raftlog.FolderBytes(c.FS, dir)
-	}
-	return total
-}
-
-func (c Cache) dropOthers() (err error) {
-	for _, dir := range c.others() {
-		err = errors.Join(err, c.FS.RemoveAll(dir))
-	}
-	return err
+func (c Cache) dropOthers() error {
+	return removeAllBut(c.FS, c.Root, map[string]bool{url.QueryEscape(c.Lender): true})
 }

@@ -88,10 +88,7 @@ func (c Config) openDatabase(dir string) (*database, error) {
 // syncManifests makes durable what a killed process left in the page cache,
 // before pebble deletes tables, or we delete log, on its word.
 func syncManifests(fs vfs.FS, dir string) error {
-	if err := raftlog.MakeDir(fs, dir); err != nil {
-		return err
-	}
-	names, err := fs.List(dir)
+	names, err := raftlog.MakeAndList(fs, dir)
 	if err != nil {
 		return err
 	}

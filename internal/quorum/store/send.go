@@ -64,16 +64,11 @@ func (s *Store) withCopy(ctx context.Context, use func(dir string) error) (err e
 
 // Link puts the live database's files in dir as well, without reading them. No Store may be open.
 func (c Config) Link(dir string) error {
-	live, _, err := c.list()
+	live, err := c.liveDir()
 	if err != nil {
 		return err
 	}
-	from := c.FS.PathJoin(c.Dir, live)
-	names, err := c.FS.List(from)
-	err = errors.Join(err, c.FS.MkdirAll(dir, 0o700))
-	for _, name := range names {
-		err = errors.Join(err, vfs.LinkOrCopy(c.FS, c.FS.PathJoin(from, name), c.FS.PathJoin(dir, name)))
-	}
+	_, err = vfs.Clone(c.FS, c.FS, live, dir, vfs.CloneTryLink)
 	return err
 }
 

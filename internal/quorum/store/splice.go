@@ -19,12 +19,12 @@ const spliceBatch = 32 << 20
 // Splice makes a sound database in dir out of the live one and the one in other, which must be at the
 // same position in the log. It works if each key can be read from one of them. No Store may be open.
 func (c Config) Splice(ctx context.Context, other, dir string) (err error) {
-	live, _, err := c.list()
+	live, err := c.liveDir()
 	if err != nil {
 		return err
 	}
 	var sources [2]*database
-	for i, path := range []string{c.FS.PathJoin(c.Dir, live), other} {
+	for i, path := range []string{live, other} {
 		if sources[i], err = c.openDamaged(path); err != nil {
 			return err
 		}
@@ -47,11 +47,11 @@ func (c Config) Splice(ctx context.Context, other, dir string) (err error) {
 
 // Position returns the live database's position in the log, even if it does not load. No Store may be open.
 func (c Config) Position() (*pb.QuorumApplied, error) {
-	live, _, err := c.list()
+	live, err := c.liveDir()
 	if err != nil {
 		return nil, err
 	}
-	return c.positionOf(c.FS.PathJoin(c.Dir, live))
+	return c.positionOf(live)
 }
 
 // OpenBeside is Open for a damaged database. While it loads, Get takes the keys that are

@@ -10,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -56,48 +55,50 @@ type Store struct {
 // Open opens the live database in cfg.Dir, or creates one, and removes what
 // unfinished snapshots left behind.
 func Open(cfg Config) (*Store, error) {
-	if err := errors.Join(raftlog.MakeDir(cfg.FS, cfg.Dir), raftlog.SyncDir(cfg.FS, cfg.Dir)); err != nil {
+	live, err := cfg.liveDir()
+	if err := errors.Join(err, raftlog.SyncDir(cfg.FS, cfg.Dir)); err != nil {
 		return nil, err
 	}
-	live, others, err := cfg.list()
-	if err != nil {
+	if err := removeAllBut(cfg.FS, cfg.Dir, map[string]bool{cfg.FS.PathBase(live): true}); err != nil {
 		return nil, err
-	}
-	for _, name := range others {
-		if err := cfg.FS.RemoveAll(cfg.FS.PathJoin(cfg.Dir, name)); err != nil {
-			return nil, err
-		}
 	}
 	s := &Store{cfg: cfg}
-	if err := s.adopt(cfg.FS.PathJoin(cfg.Dir, live)); err != nil {
+	if err := s.adopt(live); err != nil {
 		return nil, err
 	}
 	return s, nil
 }
 
-// list returns the names in Dir: the live database's, and the rest.
-func (c Config) list() (live string, others []string, err error) {
-	names, err := c.FS.List(c.Dir)
-	live = fmt.Sprintf(liveName, 0)
+// liveDir returns the live database's folder, which may not exist yet.
+func (c Config) liveDir() (string, error) {
+	names, err := raftlog.MakeAndList(c.FS, c.Dir)
+	live := fmt.Sprintf(liveName, 0)
 	for _, name := range names {
 		if strings.HasPrefix(name, livePrefix) {
 			live = max(live, name)
 		}
 	}
-	return live, slices.DeleteFunc(names, func(name string) bool { return name == live }), err
+	return c.FS.PathJoin(c.Dir, live), err
+}
+
+func removeAllBut(fs vfs.FS, dir string, keep map[string]bool) (err error) {
+	names, _ := fs.List(dir) // What cannot be listed only takes room.
+	for _, name := range names {
+		if !keep[name] {
+			err = errors.Join(err, fs.RemoveAll(fs.PathJoin(dir, name)))
+		}
+	}
+	return err
 }
 
 // Replace makes the database received in dir the one that the next Open finds. No Store may be open.
 func (c Config) Replace(dir string) error {
-	if err := raftlog.MakeDir(c.FS, c.Dir); err != nil {
-		return err
-	}
-	live, _, err := c.list()
+	live, err := c.liveDir()
 	if err != nil {
 		return err
 	}
 	// The name sorts after the live one, and before that of any later snapshot.
-	return c.FS.Rename(dir, c.FS.PathJoin(c.Dir, live+"+"))
+	return c.FS.Rename(dir, live+"+")
 }
 
 // adopt makes the database in dir the live one.
