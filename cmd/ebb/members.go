@@ -117,7 +117,7 @@ func (f groupFlags) change(ctx context.Context, out *console, done string, do fu
 
 type membersReplaceCmd struct {
 	Old string `arg:"" help:"The address of the member to replace."`
-	New string `arg:"" help:"The address that gets it."`
+	New string `arg:"" help:"The address of the node that replaces it."`
 	groupFlags
 }
 

@@ -123,7 +123,7 @@ func (a Admin) ask(ctx context.Context, addrs []string) []answer {
 	for i, addr := range addrs {
 		asking.Go(func() {
 			s, err := invoke(ctx, a, addr, func(ctx context.Context, conn *grpc.ClientConn) (*pb.QuorumStatus, error) {
-				return probe(ctx, conn, &pb.QuorumRequest{Group: a.Group})
+				return probe(ctx, conn, a.Group)
 			})
 			answers[i] = answer{addr, s, err}
 		})

@@ -94,7 +94,9 @@ func (n *Node) bootstrap(ctx context.Context, want identity.Group) (created bool
 	}
 	founders := &pb.QuorumRoster{Version: founding}
 	var problem error
-	for _, answer := range n.askPeers(ctx, admin) {
+	// This node answers for itself, so a group of one needs no network.
+	others := slices.DeleteFunc(slices.Clone(n.cfg.Peers), func(addr string) bool { return addr == n.cfg.Addr })
+	for _, answer := range append([]answer{{addr: n.cfg.Addr, status: n.probe()}}, admin.ask(admin.addressed(ctx), others)...) {
 		switch s := answer.status; {
 		case status.Code(answer.err) == codes.FailedPrecondition:
 			problem = errors.Join(problem, fmt.Errorf("%w: %s; give the command and every server the same id", errRefused, status.Convert(answer.err).Message()))
@@ -120,17 +122,22 @@ func (n *Node) bootstrap(ctx context.Context, want identity.Group) (created bool
 	case first != n.cfg.Addr:
 		return admin.bootstrapAt(ctx, first)
 	}
-	return n.give(ctx, order{kind: orderFound, founders: founders, group: admin.ID})
+	err = n.give(ctx, func(f *folder) error { return n.found(f, admin.ID, founders) })
+	if errors.Is(err, errRefused) { // A parallel call came first.
+		return false, nil
+	}
+	return err == nil, err
 }
 
-// askPeers probes the configured peers afresh. This node answers for itself, so a group of one needs no network.
-func (n *Node) askPeers(ctx context.Context, admin Admin) []answer {
-	var others []string
-	for _, addr := range n.cfg.Peers {
-		if addr != n.cfg.Addr {
-			others = append(others, addr)
-		}
+func (n *Node) found(f *folder, group identity.Group, founders *pb.QuorumRoster) error {
+	if own := f.identity.Load(); own.Cluster != 0 || n.joinAs != 0 || seatOf(founders, own.Id) == nil {
+		return errRefused
 	}
-	own := answer{addr: n.cfg.Addr, status: n.probe()}
-	return append([]answer{own}, admin.ask(admin.addressed(ctx), others)...)
+	// The history has a number of its own, so that logs cannot mix even if an id is used twice.
+	if err := f.found(randomID(), []*pb.QuorumFork{{Parent: group.Name}}, founders); err != nil {
+		return err
+	}
+	n.enter(f, nil)
+	n.cfg.Logger.Info("founded the group", "nodes", addrsOf(founders))
+	return n.identify(f)
 }

@@ -145,7 +145,7 @@ func (heard statuses) survey(self string, cluster uint64, roster *pb.QuorumRoste
 	slices.Sort(result.awaits)
 	otherLostDisks := max(minority(len(roster.GetSeats())+1)-1, 0)
 	blind := 1 + len(result.awaits) + min(unproven, otherLostDisks)
-	result.enough = len(result.awaits) == 0 || blind < majority(len(confState(roster).Voters))
+	result.enough = len(result.awaits) == 0 || blind < majority(voterCount(roster))
 	return result
 }
 

@@ -2,6 +2,7 @@ package quorum
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -28,10 +29,7 @@ func forkAt(own *pb.QuorumIdentity, end raftlog.Position, now time.Time) (forks 
 func origin(forks []*pb.QuorumFork) *pb.QuorumPosition { return forks[len(forks)-1].End }
 
 func forkFrom(s *pb.QuorumStatus, parent uint64) *pb.QuorumFork {
-	if i := slices.IndexFunc(s.Forks, func(f *pb.QuorumFork) bool { return f.Parent == parent }); i >= 0 {
-		return s.Forks[i]
-	}
-	return nil
+	return first(slices.Values(s.Forks), func(f *pb.QuorumFork) bool { return f.Parent == parent })
 }
 
 // endsBy says whether a node holds nothing from after end.
@@ -56,10 +54,5 @@ func follows(own, other *pb.QuorumStatus) bool {
 
 // successor returns a node whose cluster own should follow, or nil.
 func (heard statuses) successor(own *pb.QuorumStatus) *pb.QuorumStatus {
-	for _, s := range heard {
-		if s.Cluster != own.Cluster && follows(own, s) {
-			return s
-		}
-	}
-	return nil
+	return first(maps.Values(heard), func(s *pb.QuorumStatus) bool { return s.Cluster != own.Cluster && follows(own, s) })
 }

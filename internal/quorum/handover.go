@@ -16,15 +16,11 @@ func (r *replica) handOver() {
 	if stalled <= stallTicks && !damaged {
 		return
 	}
-	var fit []string
-	for _, seat := range r.roster.Seats {
+	r.offerOffice(r.heirAmong(addrsWhere(r.roster, func(seat *pb.QuorumSeat) bool {
 		// Followers can commit without the leader's disk, but it can answer nobody.
 		ahead := r.progress(seat.Id).Match > r.folder.log.Last().Index
-		if damaged || ahead && worthHandingOver(stalled, r.syncTicks(seat.Id)) {
-			fit = append(fit, seat.Addr)
-		}
-	}
-	r.offerOffice(r.heirAmong(fit))
+		return damaged || ahead && worthHandingOver(stalled, r.syncTicks(seat.Id))
+	})))
 }
 
 // offerOffice does so only now and then, since no proposal is taken while an offer stands.
@@ -77,17 +73,12 @@ func (r *replica) resign() {
 
 // deposer returns one of a majority of voters that follow a later leader than own, or nil.
 func (heard statuses) deposer(own *pb.QuorumStatus) *pb.QuorumStatus {
-	if own.State != pb.QuorumState_QUORUM_STATE_LEADER {
+	gone := func(seat *pb.QuorumSeat) bool {
+		s := heard[seat.Addr]
+		return seat.Voter && seat.Id != own.Id && s.GetCluster() == own.Cluster && s.Term > own.Term && s.Leader != ""
+	}
+	if own.State != pb.QuorumState_QUORUM_STATE_LEADER || !mostVoters(own.Roster, gone) {
 		return nil
 	}
-	var gone []*pb.QuorumStatus
-	for _, seat := range own.Roster.GetSeats() {
-		if s := heard[seat.Addr]; seat.Voter && seat.Id != own.Id && s.GetCluster() == own.Cluster && s.Term > own.Term && s.Leader != "" {
-			gone = append(gone, s)
-		}
-	}
-	if gone == nil || len(gone) < majority(len(confState(own.Roster).Voters)) {
-		return nil
-	}
-	return gone[0]
+	return heard[addrsWhere(own.Roster, gone)[0]]
 }

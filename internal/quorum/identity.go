@@ -67,17 +67,10 @@ func (heard statuses) within(group identity.Group) statuses {
 	return heard
 }
 
-// compareHistories orders those of one group.
-func compareHistories(a, b *pb.QuorumStatus) int {
-	return cmp.Or(cmp.Compare(identity.Generation(a), identity.Generation(b)), cmp.Compare(a.GetCluster(), b.GetCluster()))
-}
-
 // superseder returns a node that has a leader in a later history than own's, or nil.
 func (heard statuses) superseder(own *pb.QuorumStatus) *pb.QuorumStatus {
-	for _, s := range heard {
-		if s.Leader != "" && s.Cluster != own.Cluster && compareHistories(s, own) > 0 {
-			return s
-		}
-	}
-	return nil
+	return first(maps.Values(heard), func(s *pb.QuorumStatus) bool {
+		order := cmp.Or(cmp.Compare(identity.Generation(s), identity.Generation(own)), cmp.Compare(s.Cluster, own.Cluster))
+		return s.Leader != "" && s.Cluster != own.Cluster && order > 0
+	})
 }

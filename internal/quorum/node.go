@@ -56,7 +56,7 @@ type Node struct {
 	committed raftlog.Position
 	roster    *pb.QuorumRoster // the newest heard of
 	joinAs    uint64           // the id under which the node asks to rejoin; never saved before it is granted
-	carried   *order           // taken by a replica, for the next start-up to carry out
+	carried   order            // taken by a replica, for the next start-up to carry out
 
 	mu      sync.Mutex
 	session session          // the latest

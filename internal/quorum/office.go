@@ -111,15 +111,12 @@ func (r *replica) proposeRoster(addr string, change *pb.QuorumRosterChange) {
 
 // reseating returns the addresses whose holders may be about to lose their seats, unknown to them.
 // A node may have asked for a new seat, and then restarted under its old id.
-func (r *replica) reseating() (addrs []string) {
-	for _, seat := range r.roster.Seats {
+func (r *replica) reseating() []string {
+	return addrsWhere(r.roster, func(seat *pb.QuorumSeat) bool {
 		underWay := r.applied.Index < r.office.changeIndex && seat.Addr == r.office.changeAddr
 		asked := r.heard[seat.Addr].GetState() == pb.QuorumState_QUORUM_STATE_JOINING
-		if underWay || asked || !r.leading.IsSelf { // A new leader's log may hold its predecessor's change.
-			addrs = append(addrs, seat.Addr)
-		}
-	}
-	return addrs
+		return underWay || asked || !r.leading.IsSelf // A new leader's log may hold its predecessor's change.
+	})
 }
 
 // active says whether the seat's holder is a voter that answers and takes part.
@@ -137,7 +134,7 @@ func takesPart(s *pb.QuorumStatus) bool {
 }
 
 // replace takes one step toward giving oldAddr's seat to newAddr, and says whether that is done.
-func (r *replica) replace(oldAddr, newAddr string, begun bool) (done bool, err error) {
+func (r *replica) replace(oldAddr, newAddr string) (done bool, err error) {
 	old, taken := seatAt(r.roster, oldAddr), seatAt(r.roster, newAddr) != nil
 	voters, active, catchingUp := 0, 0, 0
 	for _, seat := range r.roster.Seats {
@@ -152,8 +149,8 @@ func (r *replica) replace(oldAddr, newAddr string, begun bool) (done bool, err e
 	}
 	seat := &pb.QuorumSeat{Addr: newAddr}
 	switch change := reseat(r.roster, oldAddr, seat); {
-	case old == nil && taken && (begun || slices.Contains(r.roster.Former, oldAddr)):
-		return r.spread(), nil
+	case old == nil && taken && slices.Contains(r.roster.Former, oldAddr):
+		return mostVoters(r.roster, r.knows), nil
 	case old == nil:
 		return false, fmt.Errorf("%w: no member is at %s; the members are %v", errRefused, oldAddr, addrsOf(r.roster))
 	case alone(r.roster):

@@ -10,15 +10,15 @@ import (
 // This file is the node's side of Admin.
 
 // lead repeats step on the leader's loop until it is done or fails.
-func (n *Node) lead(ctx context.Context, step func(r *replica, begun bool) (done bool, err error)) error {
+func (n *Node) lead(ctx context.Context, step func(*replica) (done bool, err error)) error {
 	r, err := n.leader()
 	if err != nil {
 		return err
 	}
-	for begun := false; ; begun = true {
+	for {
 		done, err := call(ctx, r, ErrNotLeader, func(finish func(bool, error)) {
 			if r.leading.IsSelf && r.office != nil {
-				finish(step(r, begun))
+				finish(step(r))
 			} else {
 				finish(false, ErrNotLeader)
 			}
@@ -35,13 +35,9 @@ func (n *Node) override(ctx context.Context) error {
 	case own.Leader != "":
 		return nil
 	case own.Cluster == 0 || own.State == pb.QuorumState_QUORUM_STATE_DISK_FAILED:
-		return fmt.Errorf("%w: %s is %s, and has no data to go on with", errRefused, own.Addr, stateName(own.State))
+		return noData(own)
 	}
-	done, err := n.give(ctx, order{kind: orderOverride})
-	if err == nil && !done {
-		return fmt.Errorf("%w: %s has no vote, and no voter that answers has caught up with it; override a voter, or rebuild", errRefused, n.cfg.Addr)
-	}
-	return err
+	return n.give(ctx, n.stopWaiting)
 }
 
 // rebuild refuses where it can see that it is needless, or that another node would lose less.
@@ -51,7 +47,7 @@ func (n *Node) rebuild(ctx context.Context) error {
 	case own.Leader != "":
 		return fmt.Errorf("%w: the group has a leader, %s", errRefused, own.Leader)
 	case own.AppliedIndex == 0:
-		return fmt.Errorf("%w: %s is %s, and has no data to rebuild from", errRefused, own.Addr, stateName(own.State))
+		return noData(own)
 	}
 	for _, s := range heard {
 		switch {
@@ -62,9 +58,9 @@ func (n *Node) rebuild(ctx context.Context) error {
 			return fmt.Errorf("%w: %s has a newer log; rebuild from that node", errRefused, s.Addr)
 		}
 	}
-	done, err := n.give(ctx, order{kind: orderRebuild})
-	if err == nil && !done {
-		return fmt.Errorf("%w: %s is not a member of the group; create a new cluster, and import this node's folder", errRefused, own.Addr)
-	}
-	return err
+	return n.give(ctx, n.standAlone)
+}
+
+func noData(own *pb.QuorumStatus) error {
+	return fmt.Errorf("%w: %s is %s, and has no data to go on with", errRefused, own.Addr, stateName(own.State))
 }

@@ -48,8 +48,8 @@ type link struct {
 	addr   string
 	outbox chan letter
 	stop   context.CancelFunc
-	// answering ends when the peer falls silent, and is then nil. It is guarded by peers.mu.
-	answering context.Context
+	// answering is closed when the peer falls silent, and is then nil. It is guarded by peers.mu.
+	answering <-chan struct{}
 	trip      atomic.Int64 // a slow round trip of late, as a time.Duration
 }
 
@@ -85,7 +85,7 @@ func (p *peers) keep(addrs []string) {
 	for addr, l := range p.links {
 		if !slices.Contains(addrs, addr) {
 			l.stop()
-			p.forgetLocked(l)
+			p.recordLocked(l, nil, nil)
 			delete(p.links, addr)
 		}
 	}
@@ -128,35 +128,29 @@ func (p *peers) dial(ctx context.Context, addr string) (pb.QuorumClient, error) 
 	p.running.Go(func() {
 		select {
 		case <-ctx.Done():
-		case <-answering.Done():
+		case <-answering:
 		}
 		_ = conn.Close()
 	})
 	return pb.NewQuorumClient(conn), nil
 }
 
-func (p *peers) record(answering context.Context, l *link, status *pb.QuorumStatus) {
+// record notes a peer's answer. Both status and answering are nil once it is silent.
+func (p *peers) record(l *link, status *pb.QuorumStatus, answering <-chan struct{}) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.links[l.addr] == l {
-		l.answering, p.answers = answering, maps.Clone(p.answers)
-		p.answers[l.addr] = status
-		p.news.Raise()
+	p.recordLocked(l, status, answering)
+}
+
+func (p *peers) recordLocked(l *link, status *pb.QuorumStatus, answering <-chan struct{}) {
+	if p.links[l.addr] != l || p.answers[l.addr] == status {
+		return
 	}
-}
-
-func (p *peers) forget(l *link) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.forgetLocked(l)
-}
-
-func (p *peers) forgetLocked(l *link) {
-	if p.links[l.addr] == l && l.answering != nil {
-		l.answering, p.answers = nil, maps.Clone(p.answers)
+	l.answering, p.answers = answering, maps.Clone(p.answers)
+	if p.answers[l.addr] = status; status == nil {
 		delete(p.answers, l.addr)
-		p.news.Raise()
 	}
+	p.news.Raise()
 }
 
 // maintain dials afresh after any failure, so that neither gRPC's backoff nor
@@ -167,7 +161,7 @@ func (p *peers) maintain(ctx context.Context, l *link) {
 		if p.heard()[l.addr] != nil && ctx.Err() == nil {
 			p.cfg.Logger.Info("lost a peer", "addr", l.addr, "error", err)
 		}
-		p.forget(l)
+		p.record(l, nil, nil)
 		for len(l.outbox) > 0 {
 			<-l.outbox
 		}
@@ -186,7 +180,7 @@ func (p *peers) connect(ctx context.Context, l *link) error {
 	tasks.Go(func() error {
 		for {
 			asked := time.Now()
-			status, err := probe(ctx, conn, &pb.QuorumRequest{Group: p.cfg.Group})
+			status, err := probe(ctx, conn, p.cfg.Group)
 			if err != nil {
 				return err
 			}
@@ -196,7 +190,7 @@ func (p *peers) connect(ctx context.Context, l *link) error {
 			}
 			trip := slowTrip(time.Duration(l.trip.Load()), time.Since(asked), p.cfg.tick)
 			l.trip.Store(int64(trip))
-			p.record(ctx, l, status)
+			p.record(l, status, ctx.Done())
 			pause := idleTicks * p.cfg.tick
 			if p.own.Load().GetLeader() == "" || status.Leader == "" || status.State == pb.QuorumState_QUORUM_STATE_LEARNER {
 				pause = eagerTicks * p.cfg.tick
@@ -210,15 +204,15 @@ func (p *peers) connect(ctx context.Context, l *link) error {
 }
 
 // probe closes conn if the peer is silent.
-func probe(ctx context.Context, conn *grpc.ClientConn, request *pb.QuorumRequest) (*pb.QuorumStatus, error) {
+func probe(ctx context.Context, conn *grpc.ClientConn, group string) (*pb.QuorumStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	defer closeWith(ctx, conn)()
-	status, err := pb.NewQuorumClient(conn).Probe(ctx, request)
+	s, err := pb.NewQuorumClient(conn).Probe(ctx, &pb.QuorumRequest{Group: group})
 	if err != nil && ctx.Err() != nil {
 		err = fmt.Errorf("no answer: %w", ctx.Err())
 	}
-	return status, err
+	return s, err
 }
 
 // closeWith closes conn when ctx ends. After a failed write, gRPC ignores a call's

@@ -84,7 +84,7 @@ func (r *receipts) close() error {
 	return file.Close()
 }
 
-func (f *folder) onlyVoter() bool { return len(confState(f.roster()).Voters) == 1 }
+func (f *folder) onlyVoter() bool { return voterCount(f.roster()) == 1 }
 
 // addReceipt notes how far the log has been synced.
 func (f *folder) addReceipt() error {

@@ -141,8 +141,7 @@ func (r *replica) loop() (err error) {
 			r.tick()
 		case <-r.node.peers.news:
 			r.hear()
-		case o := <-r.node.orders:
-			r.node.carried = &o
+		case r.node.carried = <-r.node.orders:
 			return errReopen
 		case task := <-r.tasks:
 			task()

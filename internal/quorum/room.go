@@ -15,15 +15,14 @@ import (
 
 // covers says whether a majority of the voters, other than own's node, are sound and have applied its log up to index.
 func (heard statuses) covers(own *pb.QuorumIdentity, index uint64) bool {
-	roster, holding := heard.newestRoster(own.Cluster, own.AdmittedBy), 0
-	for _, seat := range roster.GetSeats() {
+	return mostVoters(heard.newestRoster(own.Cluster, own.AdmittedBy), func(seat *pb.QuorumSeat) bool {
 		s := heard[seat.Addr]
-		sound := s.GetState() == pb.QuorumState_QUORUM_STATE_LEADER || s.GetState() == pb.QuorumState_QUORUM_STATE_FOLLOWER
-		if sound && seat.Voter && s.Cluster == own.Cluster && s.Id == seat.Id && s.AppliedIndex >= index {
-			holding++
-		}
-	}
-	return holding >= majority(len(confState(roster).Voters))
+		return soundVoter(s, own.Cluster) && s.Id == seat.Id && s.AppliedIndex >= index
+	})
+}
+
+func soundVoter(s *pb.QuorumStatus, cluster uint64) bool {
+	return (s.GetState() == pb.QuorumState_QUORUM_STATE_LEADER || s.GetState() == pb.QuorumState_QUORUM_STATE_FOLLOWER) && s.Cluster == cluster
 }
 
 // makeRoom has the folder emptied if err, from copying a database, says that this would help.

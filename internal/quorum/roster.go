@@ -2,6 +2,7 @@ package quorum
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -18,32 +19,44 @@ const (
 	founding = 1
 )
 
-func seatAt(r *pb.QuorumRoster, addr string) *pb.QuorumSeat {
-	for _, seat := range r.GetSeats() {
-		if seat.Addr == addr {
-			return seat
+// first returns an item that fits, or nil.
+func first[T any](items iter.Seq[*T], fits func(*T) bool) *T {
+	for item := range items {
+		if fits(item) {
+			return item
 		}
 	}
 	return nil
 }
 
+func seatAt(r *pb.QuorumRoster, addr string) *pb.QuorumSeat {
+	return first(slices.Values(r.GetSeats()), func(seat *pb.QuorumSeat) bool { return seat.Addr == addr })
+}
+
 func seatOf(r *pb.QuorumRoster, id uint64) *pb.QuorumSeat {
-	for _, seat := range r.GetSeats() {
-		if seat.Id == id && id != 0 {
-			return seat
-		}
-	}
-	return nil
+	return first(slices.Values(r.GetSeats()), func(seat *pb.QuorumSeat) bool { return seat.Id == id && id != 0 })
 }
 
 func alone(r *pb.QuorumRoster) bool { return len(r.GetSeats()) == 1 }
 
 func addrsOf(r *pb.QuorumRoster) []string {
-	var addrs []string
+	return addrsWhere(r, func(*pb.QuorumSeat) bool { return true })
+}
+
+func addrsWhere(r *pb.QuorumRoster, fits func(*pb.QuorumSeat) bool) (addrs []string) {
 	for _, seat := range r.GetSeats() {
-		addrs = append(addrs, seat.Addr)
+		if fits(seat) {
+			addrs = append(addrs, seat.Addr)
+		}
 	}
 	return addrs
+}
+
+func voterCount(r *pb.QuorumRoster) int { return len(addrsWhere(r, (*pb.QuorumSeat).GetVoter)) }
+
+// mostVoters says whether a majority of the voters fit.
+func mostVoters(r *pb.QuorumRoster, fit func(*pb.QuorumSeat) bool) bool {
+	return len(addrsWhere(r, func(seat *pb.QuorumSeat) bool { return seat.Voter && fit(seat) })) >= majority(voterCount(r))
 }
 
 func newer(a, b *pb.QuorumRoster) *pb.QuorumRoster {
@@ -88,24 +101,18 @@ func minority(seats int) int { return (seats - 1) / 2 }
 // copies returns on how many disks a write lies when it is acknowledged, and on how many it
 // must lie to outlive the loss of a minority of the seats, and of one disk at least.
 func copies(seats []*pb.QuorumSeat) (have, need int) {
-	voters := confState(&pb.QuorumRoster{Seats: seats}).Voters
-	return majority(len(voters)), max((len(seats)+1)/2, min(len(seats), 2))
+	return majority(voterCount(&pb.QuorumRoster{Seats: seats})), max((len(seats)+1)/2, min(len(seats), 2))
 }
 
 // thins says whether a change takes a vote away that writes cannot do without.
 func thins(r *pb.QuorumRoster, change *pb.QuorumRosterChange) bool {
 	have, need := copies(change.Seats)
-	return have < need && len(confState(&pb.QuorumRoster{Seats: change.Seats}).Voters) < len(confState(r).Voters)
+	return have < need && voterCount(&pb.QuorumRoster{Seats: change.Seats}) < voterCount(r)
 }
 
 // nonVoters returns the addresses of the seats that are vacant or held by a learner.
-func nonVoters(r *pb.QuorumRoster) (addrs []string) {
-	for _, seat := range r.GetSeats() {
-		if !seat.Voter {
-			addrs = append(addrs, seat.Addr)
-		}
-	}
-	return addrs
+func nonVoters(r *pb.QuorumRoster) []string {
+	return addrsWhere(r, func(seat *pb.QuorumSeat) bool { return !seat.Voter })
 }
 
 // confChanges takes Raft from one roster to the next in single steps. Additions

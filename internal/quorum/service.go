@@ -66,22 +66,20 @@ func (s *service) Probe(ctx context.Context, req *pb.QuorumRequest) (*pb.QuorumS
 	return n.probe(), nil
 }
 
-func (s *service) Deliver(stream pb.Quorum_DeliverServer) error {
-	ctx := stream.Context()
+// opening returns the first message of a peer's stream, and the node that the stream is for.
+func opening[M interface{ GetGroup() string }](ctx context.Context, s *service, recv func() (M, error)) (n *Node, m M, err error) {
 	if err := transport.CheckContext(ctx, transport.Server); err != nil {
-		return err
+		return nil, m, err
 	}
-	var n *Node
-	for {
-		batch, err := stream.Recv()
-		if err != nil {
-			return err
-		}
-		if n == nil || n.cfg.Group != batch.Group {
-			if n, err = s.node(ctx, batch.Group, transport.Server); err != nil {
-				return err
-			}
-		}
+	if m, err = recv(); err == nil {
+		n, err = s.node(ctx, m.GetGroup(), transport.Server)
+	}
+	return n, m, err
+}
+
+func (s *service) Deliver(stream pb.Quorum_DeliverServer) error {
+	n, batch, err := opening(stream.Context(), s, stream.Recv)
+	for ; err == nil; batch, err = stream.Recv() {
 		r, _, err := n.running()
 		if errors.Is(err, ErrClosed) {
 			return statusOf(err)
@@ -100,18 +98,11 @@ func (s *service) Deliver(stream pb.Quorum_DeliverServer) error {
 			}
 		})
 	}
+	return err
 }
 
 func (s *service) Snapshot(stream pb.Quorum_SnapshotServer) error {
-	ctx := stream.Context()
-	if err := transport.CheckContext(ctx, transport.Server); err != nil {
-		return err
-	}
-	first, err := stream.Recv()
-	if err != nil {
-		return err
-	}
-	n, err := s.node(ctx, first.Group, transport.Server)
+	n, chunk, err := opening(stream.Context(), s, stream.Recv)
 	if err != nil {
 		return err
 	}
@@ -119,12 +110,12 @@ func (s *service) Snapshot(stream pb.Quorum_SnapshotServer) error {
 	if err != nil {
 		return statusOf(err)
 	}
-	l, ok := r.unseal(first.Header)
+	l, ok := r.unseal(chunk.Header)
 	if !ok {
 		return status.Error(codes.FailedPrecondition, "the snapshot is for another node")
 	}
 	// ErrDisk would be about this node's own database.
-	if err := r.receiveSnapshot(ctx, l); errors.Is(err, store.ErrDamaged) && !errors.Is(err, ErrDisk) {
+	if err := r.receiveSnapshot(stream.Context(), l); errors.Is(err, store.ErrDamaged) && !errors.Is(err, ErrDisk) {
 		return status.Error(codes.DataLoss, err.Error())
 	} else if err != nil {
 		return statusOf(err)
@@ -133,15 +124,7 @@ func (s *service) Snapshot(stream pb.Quorum_SnapshotServer) error {
 }
 
 func (s *service) Copy(stream pb.Quorum_CopyServer) error {
-	ctx := stream.Context()
-	if err := transport.CheckContext(ctx, transport.Server); err != nil {
-		return err
-	}
-	req, err := stream.Recv()
-	if err != nil {
-		return err
-	}
-	n, err := s.node(ctx, req.Group, transport.Server)
+	n, req, err := opening(stream.Context(), s, stream.Recv)
 	if err != nil {
 		return err
 	}
@@ -149,7 +132,7 @@ func (s *service) Copy(stream pb.Quorum_CopyServer) error {
 	if err != nil {
 		return err
 	}
-	return statusOf(n.lend(ctx, req, held, stream.Send))
+	return statusOf(n.lend(stream.Context(), req, held, stream.Send))
 }
 
 func (s *service) Bootstrap(ctx context.Context, req *pb.QuorumRequest) (*pb.QuorumBootstrapReply, error) {
@@ -173,7 +156,7 @@ func (s *service) Replace(ctx context.Context, req *pb.QuorumReplaceRequest) (*p
 	if _, _, err := net.SplitHostPort(req.NewAddr); err != nil {
 		return nil, status.Errorf(codes.InvalidArgument, "the new address must be host:port: %v", err)
 	}
-	return &pb.QuorumReply{}, statusOf(n.lead(ctx, func(r *replica, begun bool) (bool, error) { return r.replace(req.OldAddr, req.NewAddr, begun) }))
+	return &pb.QuorumReply{}, statusOf(n.lead(ctx, func(r *replica) (bool, error) { return r.replace(req.OldAddr, req.NewAddr) }))
 }
 
 func (s *service) Retire(ctx context.Context, req *pb.QuorumRetireRequest) (*pb.QuorumReply, error) {
@@ -184,7 +167,7 @@ func (s *service) Retire(ctx context.Context, req *pb.QuorumRetireRequest) (*pb.
 	if successor, _ := identity.Parse(req.Successor); !successor.Known() || successor.Group(req.Group) == n.ID() {
 		return nil, status.Errorf(codes.InvalidArgument, "%q is not the id of another cluster", req.Successor)
 	}
-	return &pb.QuorumReply{}, statusOf(n.lead(ctx, func(r *replica, _ bool) (bool, error) { return r.retire(req) }))
+	return &pb.QuorumReply{}, statusOf(n.lead(ctx, func(r *replica) (bool, error) { return r.retire(req) }))
 }
 
 func (s *service) Override(ctx context.Context, req *pb.QuorumRequest) (*pb.QuorumReply, error) {

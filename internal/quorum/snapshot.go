@@ -120,13 +120,10 @@ func (r *replica) copyFor(ctx context.Context, l letter) (at *pb.QuorumApplied, 
 	n, leader, term := r.node, l.envelope.FromAddr, l.message.GetTerm()
 	c := copier{node: n, own: r.folder.identity.Load(), dir: r.folder.store.Incoming(), cacheDir: snapshotCacheDir, leader: leader}
 	// What a node last said may be from before this leader's election.
-	votes := func(s *pb.QuorumStatus) bool {
-		return s.GetCluster() == r.cluster && (s.State == pb.QuorumState_QUORUM_STATE_FOLLOWER || s.State == pb.QuorumState_QUORUM_STATE_LEADER)
-	}
 	c.lenders = func(heard statuses) []string {
 		addrs := []string{leader}
 		for addr, s := range heard {
-			if addr != leader && votes(s) && len(c.cache(addr).Stamps()) > 0 {
+			if addr != leader && soundVoter(s, r.cluster) && len(c.cache(addr).Stamps()) > 0 {
 				addrs = append(addrs, addr)
 			}
 		}
@@ -148,7 +145,7 @@ func (r *replica) copyFor(ctx context.Context, l letter) (at *pb.QuorumApplied, 
 			if s.GetCommitted().GetTerm() == term && s.AppliedIndex >= snapshotPosition(l.message.Snapshot).Index {
 				break
 			}
-			if waited == hungTicks || !votes(s) || !n.sleep(ctx, 1) {
+			if waited == hungTicks || !soundVoter(s, r.cluster) || !n.sleep(ctx, 1) {
 				return ErrNotReady
 			}
 		}

@@ -14,14 +14,3 @@ func (r *replica) knows(seat *pb.QuorumSeat) bool {
 	s := r.heard[seat.Addr]
 	return s.GetId() == seat.Id && takesPart(s) && s.GetFlushedIndex() >= r.roster.Version
 }
-
-// spread says whether a majority of the voters know the roster.
-func (r *replica) spread() bool {
-	aware := 0
-	for _, seat := range r.roster.Seats {
-		if seat.Voter && r.knows(seat) {
-			aware++
-		}
-	}
-	return aware >= majority(len(confState(r.roster).Voters))
-}

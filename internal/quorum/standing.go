@@ -3,6 +3,7 @@ package quorum
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -120,17 +121,11 @@ func (r *replica) status() *pb.QuorumStatus {
 
 // cutOff says whether a node that has no leader cannot reach a majority, or the leader that others have.
 func (r *replica) cutOff() bool {
-	answering := 0
-	for _, seat := range r.node.roster.Seats {
-		s := r.heard[seat.Addr]
-		if s.GetCluster() == r.cluster && s.Leader != "" {
-			return true
-		}
-		if seat.Voter && (seat.Id == r.id || s != nil) {
-			answering++
-		}
+	led := func(seat *pb.QuorumSeat) bool {
+		return r.heard[seat.Addr].GetCluster() == r.cluster && r.heard[seat.Addr].Leader != ""
 	}
-	return answering < majority(len(confState(r.node.roster).Voters))
+	answers := func(seat *pb.QuorumSeat) bool { return seat.Id == r.id || r.heard[seat.Addr] != nil }
+	return slices.ContainsFunc(r.node.roster.Seats, led) || !mostVoters(r.node.roster, answers)
 }
 
 // shortfall says what a group that is not whole is waiting for, or that it is retired, or nothing.

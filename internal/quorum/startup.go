@@ -17,7 +17,7 @@ func (n *Node) startUp(ctx context.Context, f *folder) error {
 	for {
 		if o := n.carried; o != nil {
 			n.carried = nil
-			if err := n.obey(f, *o); err != nil {
+			if err := o(f); err != nil && !errors.Is(err, errRefused) {
 				return err
 			}
 		}
@@ -45,8 +45,7 @@ func (n *Node) startUp(ctx context.Context, f *folder) error {
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case <-n.peers.news:
-		case o := <-n.orders:
-			n.carried = &o
+		case n.carried = <-n.orders:
 		}
 	}
 }
