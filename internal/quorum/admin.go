@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -69,21 +70,16 @@ func (a Admin) addressed(ctx context.Context) context.Context {
 
 // leaders returns the nodes to try a change on.
 func (a Admin) leaders(members []Member) (addrs []string) {
-	var own []string
+	if members == nil {
+		return a.Addrs // whose errors say what is wrong
+	}
+	leads := func(m Member) bool { return m.State == stateName(pb.QuorumState_QUORUM_STATE_LEADER) }
 	for _, m := range members {
-		if m.State == stateName(pb.QuorumState_QUORUM_STATE_LEADER) {
+		if leads(m) || m.State != "foreign" && !slices.ContainsFunc(members, leads) { // Another cluster's leader might make the change.
 			addrs = append(addrs, m.Addr)
-		} else if m.State != "foreign" {
-			own = append(own, m.Addr)
 		}
 	}
-	switch {
-	case addrs != nil:
-		return addrs
-	case len(own) < len(members): // Another cluster's leader would make the change.
-		return own
-	}
-	return a.Addrs // whose errors say what is wrong
+	return addrs
 }
 
 // Override tells the node at addr to stop waiting for the nodes that it cannot

@@ -68,7 +68,7 @@ func (r *replica) appendLoop() error {
 		if err := log.Append(hard, entries); err != nil {
 			return err
 		}
-		if err := r.folder.addReceipt(); err != nil {
+		if err := r.folder.receipts.add(log.Last().Index, r.folder.onlyVoter()); err != nil {
 			return err
 		}
 		r.post(func() {

@@ -78,12 +78,10 @@ func (r *replica) noteFlushed(index uint64) { r.flushed.Store(max(index, r.flush
 func (f *folder) apply(entry *raftpb.Entry, outcomes *[]outcome) error {
 	return f.store.Apply(entry.GetIndex(), func(db pebble.Reader, batch *pebble.Batch) (*pb.QuorumApplied, error) {
 		at := &pb.QuorumApplied{Index: entry.GetIndex(), Term: entry.GetTerm(), Roster: f.store.Applied().Roster}
-		switch {
-		case entry.GetType() == raftpb.EntryConfChangeV2:
-			change, err := rosterChangeOf(entry)
-			if err != nil {
-				return nil, err
-			}
+		switch change, err := rosterChangeOf(entry); {
+		case err != nil:
+			return nil, err
+		case change != nil:
 			if change.BaseVersion == 0 || change.BaseVersion == at.Roster.GetVersion() {
 				at.Roster = changed(at.Roster, change, at.Index)
 			}
@@ -131,7 +129,11 @@ func rosterEntry(change *pb.QuorumRosterChange) (*raftpb.Entry, error) {
 	return &raftpb.Entry{Type: raftpb.EntryConfChangeV2.Enum(), Data: data}, err
 }
 
+// rosterChangeOf returns nil for an entry of another kind.
 func rosterChangeOf(entry *raftpb.Entry) (*pb.QuorumRosterChange, error) {
+	if entry.GetType() != raftpb.EntryConfChangeV2 {
+		return nil, nil
+	}
 	wrapper, change := new(raftpb.ConfChangeV2), new(pb.QuorumRosterChange)
 	if err := proto.Unmarshal(entry.Data, wrapper); err != nil {
 		return nil, err

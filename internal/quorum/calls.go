@@ -43,6 +43,27 @@ func (n *Node) leader() (*replica, error) {
 	return r, err
 }
 
+// lead repeats step on the leader's loop until it is done or fails.
+func (n *Node) lead(ctx context.Context, step func(*replica) (done bool, err error)) error {
+	r, err := n.leader()
+	if err != nil {
+		return err
+	}
+	for {
+		done, err := call(ctx, r, ErrNotLeader, func(finish func(bool, error)) {
+			if r.leading.IsSelf && r.office != nil {
+				finish(step(r))
+			} else {
+				finish(false, ErrNotLeader)
+			}
+		})
+		if done || err != nil {
+			return err
+		}
+		n.sleep(ctx, 1)
+	}
+}
+
 // Propose returns Apply's result once a majority has synced data and this node,
 // the leader, has applied it. Concurrent calls share syncs. After ErrNotLeader or
 // ErrTooLarge the proposal will never take effect; after any other error it may.

@@ -51,7 +51,7 @@ func (c *copier) cache(lender string) store.Cache {
 	return store.Cache{FS: c.node.cfg.FS, Root: c.node.cfg.path(c.cacheDir), Lender: lender}
 }
 
-func (c *Config) dropCaches(dirs ...string) {
+func (c *Config) discard(dirs ...string) {
 	for _, dir := range dirs {
 		_ = c.FS.RemoveAll(c.path(dir)) // It only takes room.
 	}

@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"maps"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -95,12 +96,9 @@ func (heard statuses) committed(cluster uint64, known raftlog.Position) raftlog.
 
 // leads says whether a node of the cluster answers as its leader.
 func (heard statuses) leads(cluster uint64) bool {
-	for _, s := range heard {
-		if s.Cluster == cluster && s.State == pb.QuorumState_QUORUM_STATE_LEADER {
-			return true
-		}
-	}
-	return false
+	return first(maps.Values(heard), func(s *pb.QuorumStatus) bool {
+		return s.Cluster == cluster && s.State == pb.QuorumState_QUORUM_STATE_LEADER
+	}) != nil
 }
 
 // unseenTerms is more than a lost disk can have seen beyond the others. Skipping them

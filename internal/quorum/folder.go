@@ -90,7 +90,7 @@ func (f *folder) takeSpare(ctx context.Context, s *spare) (taken bool, err error
 		}
 		dir = splicedDir
 	}
-	f.cfg.dropCaches(snapshotCacheDir, spareCacheDir)
+	f.cfg.discard(snapshotCacheDir, spareCacheDir)
 	err = f.cfg.storeConfig(nil).Replace(f.cfg.path(dir))
 	return err == nil, err
 }

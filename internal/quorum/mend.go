@@ -94,7 +94,7 @@ func (n *Node) mendLoop() {
 			}
 		}
 		if n.damage.Load() == nil {
-			n.cfg.dropCaches(spareCacheDir)
+			n.cfg.discard(spareCacheDir)
 		}
 	}
 }
@@ -112,32 +112,24 @@ func (n *Node) mend(evenDamaged bool) bool {
 			peer := heard[addr]
 			closed := peer.State == pb.QuorumState_QUORUM_STATE_DISK_FAILED // It does not say how far its database reaches.
 			short := peer.AppliedIndex < max(d.base.GetIndex(), 1) && (!closed || !evenDamaged)
-			return short || peer.Cluster != d.own.Cluster || n.damage.Load() == nil
+			// The copy is checked again, since the node may name a roster that it has merely heard of.
+			return short || peer.Cluster != d.own.Cluster || sameHistory(d.own, peer.Roster) != nil || n.damage.Load() == nil
 		})
 	}
 	return c.tryEach(func(addr string) error {
-		var at *pb.QuorumApplied
-		// This only spares the copy: the node may name a roster that it has merely heard of.
-		err := sameHistory(d.own, n.peers.heard()[addr].GetRoster())
-		if err == nil {
-			at, err = c.fetch(n.closing, addr)
-		}
+		at, err := c.fetch(n.closing, addr)
 		if err == nil && !n.reopenWith(&spare{d.own.Cluster, at, evenDamaged, make(chan bool, 1)}) {
 			err = errors.New("the log does not continue from it")
 		}
 		if n.closing.Err() != nil { // The copy may be in use.
 			return err
 		}
-		if tidying := n.cfg.removeSpares(); err != nil {
-			n.cfg.Logger.Warn("copying a database failed", "from", addr, "error", errors.Join(err, tidying))
+		if n.cfg.discard(spareDir, splicedDir); err != nil {
+			n.cfg.Logger.Warn("copying a database failed", "from", addr, "error", err)
 			n.makeRoom(d.own, err)
 		}
 		return err
 	})
-}
-
-func (c *Config) removeSpares() error {
-	return errors.Join(c.FS.RemoveAll(c.path(spareDir)), c.FS.RemoveAll(c.path(splicedDir)))
 }
 
 // sameHistory fails unless a database that has this roster may stand in for that of own's node. A damaged database cannot say how

@@ -87,8 +87,8 @@ func Open(cfg Config) (*Node, error) {
 	}
 	n.cfg.RetainBytes = cmp.Or(cfg.RetainBytes, cfg.usualRetention())
 	n.closing, n.close = context.WithCancelCause(context.Background())
-	n.peers = newPeers(n.closing, &n.cfg)
-	_ = errors.Join(cfg.removeSpares(), cfg.FS.RemoveAll(cfg.path(lentDir))) // They only take room.
+	n.peers = newPeers(n.closing, &n.cfg, &n.loops)
+	cfg.discard(spareDir, splicedDir, lentDir)
 	first := n.open()
 	if err := context.Cause(first.ctx); cfg.hopeless(err) {
 		if n.close(ErrClosed); first.folder != nil {
@@ -202,7 +202,7 @@ func (n *Node) run(s session) {
 		case errors.Is(cause, errReopen):
 		default:
 			if n.diskFailed(cause); errors.Is(cause, syscall.ENOSPC) {
-				n.cfg.dropCaches(snapshotCacheDir, spareCacheDir)
+				n.cfg.discard(snapshotCacheDir, spareCacheDir)
 				if full++; full%(hungTicks/retryTicks) == 0 { // Each look costs a peer a flush.
 					n.dropIfOutdated()
 				}
@@ -343,6 +343,5 @@ func (n *Node) Close() error {
 	}
 	n.close(ErrClosed)
 	n.loops.Wait()
-	n.peers.wait()
 	return n.anchor.release()
 }

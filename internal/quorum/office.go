@@ -133,22 +133,23 @@ func takesPart(s *pb.QuorumStatus) bool {
 	return s.GetState() == pb.QuorumState_QUORUM_STATE_FOLLOWER || s.GetState() == pb.QuorumState_QUORUM_STATE_LEARNER
 }
 
+// knows says whether the seat's holder has all that was committed under earlier rosters, and this one in its database.
+// Start-up goes by the rosters in the nodes' databases, so a leader must know how far its own has spread.
+func (r *replica) knows(seat *pb.QuorumSeat) bool {
+	if seat.Id == r.id {
+		return r.flushed.Load() >= r.roster.Version
+	}
+	s := r.heard[seat.Addr]
+	return s.GetId() == seat.Id && takesPart(s) && s.GetFlushedIndex() >= r.roster.Version
+}
+
 // replace takes one step toward giving oldAddr's seat to newAddr, and says whether that is done.
 func (r *replica) replace(oldAddr, newAddr string) (done bool, err error) {
 	old, taken := seatAt(r.roster, oldAddr), seatAt(r.roster, newAddr) != nil
-	voters, active, catchingUp := 0, 0, 0
-	for _, seat := range r.roster.Seats {
-		if seat != old && seat.Voter {
-			voters++
-		}
-		if seat != old && r.active(seat) {
-			active++
-		} else if seat != old && seat.Voter && takesPart(r.heard[seat.Addr]) {
-			catchingUp++
-		}
-	}
-	seat := &pb.QuorumSeat{Addr: newAddr}
-	switch change := reseat(r.roster, oldAddr, seat); {
+	change := reseat(r.roster, oldAddr, &pb.QuorumSeat{Addr: newAddr})
+	after := &pb.QuorumRoster{Seats: change.Seats}
+	answers := func(seat *pb.QuorumSeat) bool { return r.active(seat) || seat.Voter && takesPart(r.heard[seat.Addr]) }
+	switch {
 	case old == nil && taken && slices.Contains(r.roster.Former, oldAddr):
 		return mostVoters(r.roster, r.knows), nil
 	case old == nil:
@@ -157,8 +158,8 @@ func (r *replica) replace(oldAddr, newAddr string) (done bool, err error) {
 		return false, fmt.Errorf("%w: to move a single node, stop it and start its folder at the new address", errRefused)
 	case taken:
 		return false, fmt.Errorf("%w: %s is already a member (one with an empty disk rejoins by itself)", errRefused, newAddr)
-	case active+catchingUp < majority(voters):
-		return false, fmt.Errorf("%w: that would leave %d voters with %d answering, which is no majority", errRefused, voters, active+catchingUp)
+	case !mostVoters(after, answers):
+		return false, fmt.Errorf("%w: that would leave %d voters with %d answering, which is no majority", errRefused, voterCount(after), len(addrsWhere(after, answers)))
 	case thins(r.roster, change):
 		have, need := copies(change.Seats)
 		advice := "create a cluster of three or five, and import this one"
@@ -166,12 +167,12 @@ func (r *replica) replace(oldAddr, newAddr string) (done bool, err error) {
 			advice = "wait until " + strings.Join(waiting, " and ") + " votes"
 		}
 		return false, fmt.Errorf("%w: each write would be on %d of the %d disks that keep it safe; %s", errRefused, have, need, advice)
-	case active < majority(voters):
+	case !mostVoters(after, r.active):
 		return false, errors.New("a voter that the change would rely on is still catching up")
 	case old.GetId() == r.id:
 		r.raft.TransferLeader(r.heir())
 	default:
-		r.changeRoster(oldAddr, seat)
+		r.proposeRoster(oldAddr, change)
 	}
 	return false, nil
 }

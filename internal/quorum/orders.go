@@ -36,6 +36,16 @@ func (n *Node) give(ctx context.Context, o order) error {
 	}
 }
 
+func (n *Node) override(ctx context.Context) error {
+	switch own := n.probe(); {
+	case own.Leader != "":
+		return nil
+	case own.Cluster == 0 || own.State == pb.QuorumState_QUORUM_STATE_DISK_FAILED:
+		return noData(own)
+	}
+	return n.give(ctx, n.stopWaiting)
+}
+
 // stopWaiting sets the floor from the nodes that answer. It refuses if this node holds more
 // than they could go on from, which only a node without a vote can.
 func (n *Node) stopWaiting(f *folder) error {
@@ -64,15 +74,41 @@ func (n *Node) stopWaiting(f *folder) error {
 	return nil
 }
 
+// rebuild refuses where it can see that it is needless, or that another node would lose less.
+func (n *Node) rebuild(ctx context.Context) error {
+	own, heard := n.probe(), n.peers.heard()
+	switch {
+	case own.Leader != "":
+		return fmt.Errorf("%w: the group has a leader, %s", errRefused, own.Leader)
+	case own.AppliedIndex == 0:
+		return noData(own)
+	}
+	for _, s := range heard {
+		switch {
+		case s.Cluster != own.Cluster:
+		case s.Leader != "":
+			return fmt.Errorf("%w: the group has a leader, %s", errRefused, s.Leader)
+		case lastOf(s).Compare(lastOf(own)) > 0:
+			return fmt.Errorf("%w: %s has a newer log; rebuild from that node", errRefused, s.Addr)
+		}
+	}
+	return n.give(ctx, n.standAlone)
+}
+
+func noData(own *pb.QuorumStatus) error {
+	return fmt.Errorf("%w: %s is %s, and has no data to go on with", errRefused, own.Addr, stateName(own.State))
+}
+
 // standAlone commits the whole log and a roster in which every other seat is vacant.
 // It forks from the very start, so that no survivor's log can ever mix with this one.
 func (n *Node) standAlone(f *folder) error {
-	if f.store.Applied().Index == 0 || f.seat() == nil {
+	own := cmp.Or(seatAt(f.roster(), n.cfg.Addr), seatOf(f.roster(), f.identity.Load().Id)) // The folder may have moved.
+	if f.store.Applied().Index == 0 || own == nil {
 		return fmt.Errorf("%w: %s is not a member of the group; create a new cluster, and import this node's folder", errRefused, n.cfg.Addr)
 	}
 	seats := []*pb.QuorumSeat{{Addr: f.cfg.Addr, Id: f.identity.Load().Id, Voter: true}}
 	for _, seat := range f.roster().Seats {
-		if seat != f.seat() {
+		if seat != own {
 			seats = append(seats, &pb.QuorumSeat{Addr: seat.Addr})
 		}
 	}
@@ -95,9 +131,4 @@ func (n *Node) standAlone(f *folder) error {
 	n.joinAs = 0
 	n.cfg.Logger.Warn("an operator rebuilt the group from this node alone")
 	return nil
-}
-
-// seat returns the one at the node's address, or else the one that its folder held elsewhere, or nil.
-func (f *folder) seat() *pb.QuorumSeat {
-	return cmp.Or(seatAt(f.roster(), f.cfg.Addr), seatOf(f.roster(), f.identity.Load().Id))
 }

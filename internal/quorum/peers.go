@@ -37,7 +37,7 @@ type peers struct {
 	news    wait.Signal                     // raised when answers changes
 	own     atomic.Pointer[pb.QuorumStatus] // this node's, as last published
 	group   atomic.Pointer[identity.Group]  // see Node.ID
-	running sync.WaitGroup
+	running *sync.WaitGroup                 // the node's
 
 	mu      sync.Mutex
 	links   map[string]*link
@@ -53,8 +53,8 @@ type link struct {
 	trip      atomic.Int64 // a slow round trip of late, as a time.Duration
 }
 
-func newPeers(ctx context.Context, cfg *Config) *peers {
-	p := &peers{ctx: ctx, cfg: cfg, news: wait.NewSignal(), links: map[string]*link{}, answers: statuses{}}
+func newPeers(ctx context.Context, cfg *Config, running *sync.WaitGroup) *peers {
+	p := &peers{ctx: ctx, cfg: cfg, running: running, news: wait.NewSignal(), links: map[string]*link{}, answers: statuses{}}
 	p.group.Store(&cfg.ID)
 	return p
 }
@@ -74,9 +74,6 @@ func (p *peers) trips() (trips []time.Duration) {
 	}
 	return trips
 }
-
-// wait returns once the context has ended and every connection is closed.
-func (p *peers) wait() { p.running.Wait() }
 
 // keep links to addrs and to no others.
 func (p *peers) keep(addrs []string) {

@@ -79,8 +79,7 @@ type Config struct {
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 
-	tick        time.Duration // tests shorten it
-	withoutRule bool          // a test shows what is lost without the floor
+	tick time.Duration // tests shorten it
 }
 
 func (c Config) withDefaults() (Config, error) {

@@ -43,7 +43,7 @@ func (r *receipts) last() (index uint64, err error) {
 	}
 }
 
-func (r *receipts) add(index uint64) (err error) {
+func (r *receipts) add(index uint64, durably bool) (err error) {
 	if r.count%receiptsPerFile == 0 {
 		if err := r.close(); err != nil {
 			return err
@@ -59,15 +59,10 @@ func (r *receipts) add(index uint64) (err error) {
 	if err == nil {
 		_, err = r.file.Write(data)
 	}
-	return err
-}
-
-// sync makes the last receipt, which is for index, durable.
-func (r *receipts) sync(index uint64) error {
-	if index == r.durable {
-		return nil
+	if err != nil || !durably || index == r.durable {
+		return err
 	}
-	err := r.file.SyncData()
+	err = r.file.SyncData()
 	if r.unlisted {
 		err = errors.Join(err, raftlog.SyncDir(r.fs, r.fs.PathDir(r.path)))
 	}
@@ -85,15 +80,6 @@ func (r *receipts) close() error {
 }
 
 func (f *folder) onlyVoter() bool { return voterCount(f.roster()) == 1 }
-
-// addReceipt notes how far the log has been synced.
-func (f *folder) addReceipt() error {
-	index := f.log.Last().Index
-	if err := f.receipts.add(index); err != nil || !f.onlyVoter() {
-		return err
-	}
-	return f.receipts.sync(index)
-}
 
 // checkReceipts fails if the only voter has lost what it acknowledged. In a larger group that is an old disk like any other.
 func (f *folder) checkReceipts() error {

@@ -33,18 +33,18 @@ type requests struct {
 	lastID    uint64 // starts at random, so that no earlier session's reply matches
 	queued    []proposal
 	proposals map[uint64]proposal
-	reads     map[uint64]*read
+	reads     map[string]*read // by the context that Raft is given
 }
 
 func newRequests() requests {
-	return requests{lastID: randomID(), proposals: map[uint64]proposal{}, reads: map[uint64]*read{}}
+	return requests{lastID: randomID(), proposals: map[uint64]proposal{}, reads: map[string]*read{}}
 }
 
 func (q *requests) propose(p proposal) { q.queued = append(q.queued, p) }
 
 func (q *requests) read(r *read) {
 	q.lastID++
-	q.reads[q.lastID] = r
+	q.reads[string(binary.BigEndian.AppendUint64(nil, q.lastID))] = r
 }
 
 // canRead says whether a read can be started. A new leader does not yet know what is committed.
@@ -59,7 +59,7 @@ func (q *requests) submitReads(node *raft.RawNode, leading Leadership, self stri
 			r.finish(0, ErrNotLeader)
 		case !r.sent && canRead(leading, self):
 			r.sent, r.term, submitted = true, leading.Term, true
-			node.ReadIndex(binary.BigEndian.AppendUint64(nil, id))
+			node.ReadIndex([]byte(id))
 		}
 	}
 	return submitted
@@ -104,10 +104,7 @@ func (q *requests) finish(outcomes []outcome) {
 // settle notes the rounds that are over, and answers the reads that are.
 func (q *requests) settle(rounds []raft.ReadState, applied uint64) {
 	for _, round := range rounds {
-		if len(round.RequestCtx) != idSize {
-			continue
-		}
-		if r := q.reads[binary.BigEndian.Uint64(round.RequestCtx)]; r != nil && r.index == 0 {
+		if r := q.reads[string(round.RequestCtx)]; r != nil && r.index == 0 {
 			r.index = round.Index
 		}
 	}

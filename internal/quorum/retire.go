@@ -45,12 +45,9 @@ func (r *replica) retire(req *pb.QuorumRetireRequest) (done bool, err error) {
 // So a majority of folders is closed by the time that it is committed.
 func (f *folder) fenceIfRetiring(entries []*raftpb.Entry) error {
 	for _, entry := range entries {
-		if entry.GetType() != raftpb.EntryConfChangeV2 {
-			continue
-		}
 		if change, err := rosterChangeOf(entry); err != nil {
 			return err
-		} else if change.Successor != "" {
+		} else if change.GetSuccessor() != "" {
 			return f.setIdentity(func(i *pb.QuorumIdentity) { i.Format = retiredFormat })
 		}
 	}

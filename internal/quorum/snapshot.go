@@ -171,7 +171,7 @@ func (r *replica) dropCacheOnceCurrent() {
 			r.intake.turn.Lock()
 			defer r.intake.turn.Unlock()
 			if ctx.Err() == nil {
-				r.cfg.dropCaches(snapshotCacheDir)
+				r.cfg.discard(snapshotCacheDir)
 			}
 			return nil
 		})

@@ -59,8 +59,14 @@ func TestStoppedC(t *testing.T) {
 
 func TestStoppedCLosesEverythingWithoutTheFloor(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 3, func(cfg *Config) { cfg.withoutRule = true })
-	_, _, stopped := stopC(c, false, false)
+	c := startCluster(t, 3)
+	_, b, stopped := stopC(c, false, false)
+	for _, n := range []*Node{b.node(), stopped.node()} {
+		must(0, n.give(c.ctx(), func(f *folder) error {
+			n.enter(f, new(floor))
+			return nil
+		}))
+	}
 	c.leader()
 	if err := c.history.check(stopped.values()); err == nil || !strings.HasPrefix(err.Error(), "100 of 110 acknowledged values are lost") {
 		t.Fatalf("the check says: %v", err)

@@ -142,14 +142,11 @@ func (n *Node) assess(f *folder, heard statuses) (status *pb.QuorumStatus, ready
 	}
 	if n.floor == nil {
 		found := heard.survey(n.cfg.Addr, status.Cluster, roster)
-		if !found.enough && !n.cfg.withoutRule {
+		if !found.enough {
 			status.Awaits, status.Detail = found.awaits, "cannot rule out a stale disk until it hears from more nodes"
 			return status, false
 		}
 		n.floor = &found.floor
-		if n.cfg.withoutRule {
-			n.floor = new(floor)
-		}
 	}
 	return status, true
 }
