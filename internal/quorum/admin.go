@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -20,6 +20,8 @@ import (
 
 // adminRetry separates an Admin's rounds over the group.
 const adminRetry = 50 * time.Millisecond
+
+const changeTimeout = 3 * probeTimeout
 
 // Admin operates on a group from outside. Members needs the role viewer, operator
 // or server, Bootstrap operator or server, and the rest operator.
@@ -36,26 +38,22 @@ type Admin struct {
 // that has a member among its Peers then joins by itself. It returns once the
 // group no longer needs oldAddr's disk.
 func (a Admin) Replace(ctx context.Context, oldAddr, newAddr string) error {
-	return a.onLeader(ctx, func(ctx context.Context, conn *grpc.ClientConn) (*pb.QuorumReply, error) {
-		return pb.NewQuorumClient(conn).Replace(ctx, &pb.QuorumReplaceRequest{Group: a.Group, OldAddr: oldAddr, NewAddr: newAddr})
-	})
+	return onLeader(ctx, a, pb.QuorumClient.Replace, &pb.QuorumReplaceRequest{Group: a.Group, OldAddr: oldAddr, NewAddr: newAddr})
 }
 
 // Retire makes the group refuse every later write, for good, retrying until ctx ends. It can still be read.
 // A dry run only waits until that could be done.
 func (a Admin) Retire(ctx context.Context, successor identity.ID, dryRun bool) error {
-	return a.onLeader(ctx, func(ctx context.Context, conn *grpc.ClientConn) (*pb.QuorumReply, error) {
-		return pb.NewQuorumClient(conn).Retire(ctx, &pb.QuorumRetireRequest{Group: a.Group, Successor: successor.String(), DryRun: dryRun})
-	})
+	return onLeader(ctx, a, pb.QuorumClient.Retire, &pb.QuorumRetireRequest{Group: a.Group, Successor: successor.String(), DryRun: dryRun})
 }
 
-func (a Admin) onLeader(ctx context.Context, change func(context.Context, *grpc.ClientConn) (*pb.QuorumReply, error)) error {
+func onLeader[Q any](ctx context.Context, a Admin, change method[Q, pb.QuorumReply], request *Q) error {
 	candidates := func() []string {
 		members, _ := a.Members(ctx)
 		return a.leaders(members)
 	}
 	return retry(ctx, candidates, func(addr string) error {
-		_, err := invoke(a.addressed(ctx), a, addr, change)
+		_, err := invoke(a.addressed(ctx), a, addr, changeTimeout, change, request)
 		return err
 	})
 }
@@ -86,23 +84,17 @@ func (a Admin) leaders(members []Member) (addrs []string) {
 // hear. It loses nothing unless that node's disk is stale. A node that returns
 // with more than the others then held is foreign.
 func (a Admin) Override(ctx context.Context, addr string) error {
-	_, err := invoke(a.addressed(ctx), a, addr, func(ctx context.Context, conn *grpc.ClientConn) (*pb.QuorumReply, error) {
-		return pb.NewQuorumClient(conn).Override(ctx, &pb.QuorumRequest{Group: a.Group})
-	})
+	_, err := invoke(a.addressed(ctx), a, addr, changeTimeout, pb.QuorumClient.Override, &pb.QuorumRequest{Group: a.Group})
 	return err
 }
 
 // Rebuild makes the node at addr the only voter, after a majority of disks are
 // lost. Whatever that node lacks is gone. Empty nodes at the other seats then join.
 func (a Admin) Rebuild(ctx context.Context, addr string) error {
-	_, err := invoke(a.addressed(ctx), a, addr, func(ctx context.Context, conn *grpc.ClientConn) (*pb.QuorumReply, error) {
-		if s, err := pb.NewQuorumClient(conn).Probe(ctx, &pb.QuorumRequest{Group: a.Group}); err != nil {
-			return nil, err
-		} else if !s.CanRetire {
-			return nil, fmt.Errorf("%s runs an earlier version, whose rebuild would change the cluster's id: upgrade it first", addr)
-		}
-		return pb.NewQuorumClient(conn).Rebuild(ctx, &pb.QuorumRequest{Group: a.Group})
-	})
+	if answer := a.ask(a.addressed(ctx), []string{addr})[0]; !answer.status.GetCanRetire() {
+		return cmp.Or(answer.err, fmt.Errorf("%s runs an earlier version, whose rebuild would change the cluster's id: upgrade it first", addr))
+	}
+	_, err := invoke(a.addressed(ctx), a, addr, changeTimeout, pb.QuorumClient.Rebuild, &pb.QuorumRequest{Group: a.Group})
 	return err
 }
 
@@ -118,9 +110,7 @@ func (a Admin) ask(ctx context.Context, addrs []string) []answer {
 	var asking sync.WaitGroup
 	for i, addr := range addrs {
 		asking.Go(func() {
-			s, err := invoke(ctx, a, addr, func(ctx context.Context, conn *grpc.ClientConn) (*pb.QuorumStatus, error) {
-				return probe(ctx, conn, a.Group)
-			})
+			s, err := invoke(ctx, a, addr, probeTimeout, pb.QuorumClient.Probe, &pb.QuorumRequest{Group: a.Group})
 			answers[i] = answer{addr, s, err}
 		})
 	}
@@ -129,16 +119,13 @@ func (a Admin) ask(ctx context.Context, addrs []string) []answer {
 }
 
 // invoke makes one call on a connection of its own.
-func invoke[T any](ctx context.Context, a Admin, addr string, f func(context.Context, *grpc.ClientConn) (*T, error)) (*T, error) {
+func invoke[Q, R any](ctx context.Context, a Admin, addr string, timeout time.Duration, m method[Q, R], request *Q) (*R, error) {
 	conn, err := a.Transport.GRPCClient(addr, transport.Server)
 	if err != nil {
 		return nil, err
 	}
 	defer conn.Close()
-	ctx, cancel := context.WithTimeout(ctx, 3*probeTimeout)
-	defer cancel()
-	defer closeWith(ctx, conn)()
-	return f(ctx, conn)
+	return exchange(ctx, conn, timeout, m, request)
 }
 
 // retry tries each address in turn until one succeeds or refuses, or ctx ends.
@@ -147,7 +134,8 @@ func retry(ctx context.Context, addrs func() []string, try func(addr string) err
 	for awake := true; awake; awake = wait.Sleep(ctx, adminRetry) {
 		for _, addr := range addrs() {
 			err := try(addr)
-			if code := status.Code(err); code != codes.Unavailable && code != codes.DeadlineExceeded && code != codes.Canceled {
+			silent := errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled)
+			if code := status.Code(err); !silent && code != codes.Unavailable && code != codes.DeadlineExceeded && code != codes.Canceled {
 				return err
 			} else if code == codes.Unavailable || ctx.Err() == nil {
 				last = fmt.Errorf("%s: %s", addr, status.Convert(err).Message())

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"slices"
 
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -66,9 +65,7 @@ func oneGroup(answers []answer) (exists bool, err error) {
 }
 
 func (a Admin) bootstrapAt(ctx context.Context, addr string) (bool, error) {
-	reply, err := invoke(a.addressed(ctx), a, addr, func(ctx context.Context, conn *grpc.ClientConn) (*pb.QuorumBootstrapReply, error) {
-		return pb.NewQuorumClient(conn).Bootstrap(ctx, &pb.QuorumRequest{Group: a.Group})
-	})
+	reply, err := invoke(a.addressed(ctx), a, addr, changeTimeout, pb.QuorumClient.Bootstrap, &pb.QuorumRequest{Group: a.Group})
 	return reply.GetCreated(), err
 }
 

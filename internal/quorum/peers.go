@@ -177,7 +177,7 @@ func (p *peers) connect(ctx context.Context, l *link) error {
 	tasks.Go(func() error {
 		for {
 			asked := time.Now()
-			status, err := probe(ctx, conn, p.cfg.Group)
+			status, err := exchange(ctx, conn, probeTimeout, pb.QuorumClient.Probe, &pb.QuorumRequest{Group: p.cfg.Group})
 			if err != nil {
 				return err
 			}
@@ -200,16 +200,19 @@ func (p *peers) connect(ctx context.Context, l *link) error {
 	return tasks.Wait()
 }
 
-// probe closes conn if the peer is silent.
-func probe(ctx context.Context, conn *grpc.ClientConn, group string) (*pb.QuorumStatus, error) {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+// method is one of the client's unary calls.
+type method[Q, R any] func(pb.QuorumClient, context.Context, *Q, ...grpc.CallOption) (*R, error)
+
+// exchange makes a call, and closes conn if the peer is silent.
+func exchange[Q, R any](ctx context.Context, conn *grpc.ClientConn, timeout time.Duration, m method[Q, R], request *Q) (*R, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	defer closeWith(ctx, conn)()
-	s, err := pb.NewQuorumClient(conn).Probe(ctx, &pb.QuorumRequest{Group: group})
+	reply, err := m(pb.NewQuorumClient(conn), ctx, request)
 	if err != nil && ctx.Err() != nil {
 		err = fmt.Errorf("no answer: %w", ctx.Err())
 	}
-	return s, err
+	return reply, err
 }
 
 // closeWith closes conn when ctx ends. After a failed write, gRPC ignores a call's

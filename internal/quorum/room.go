@@ -28,10 +28,7 @@ func soundVoter(s *pb.QuorumStatus, cluster uint64) bool {
 // makeRoom has the folder emptied if err, from copying a database, says that this would help.
 func (n *Node) makeRoom(own *pb.QuorumIdentity, err error) {
 	var short *store.NoRoomError
-	if !errors.As(err, &short) || !n.peers.heard().covers(own, 0) {
-		return
-	}
-	if short.Free+n.cfg.heldBytes() >= short.Need {
+	if errors.As(err, &short) && n.peers.heard().covers(own, 0) && short.Free+n.cfg.heldBytes() >= short.Need {
 		n.reopen(repair{empty: true})
 	}
 }

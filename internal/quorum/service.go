@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/grpc"
@@ -32,19 +33,17 @@ func (s *service) node(ctx context.Context, group string, roles ...transport.Rol
 	if err := transport.CheckContext(ctx, roles...); err != nil {
 		return nil, err
 	}
-	for _, n := range s.nodes {
-		if n.cfg.Group != group {
-			continue
-		}
-		if n.closing.Err() != nil {
-			return nil, statusOf(ErrClosed)
-		}
-		if err := identity.Check(ctx, group, n.ID()); err != nil {
-			return nil, status.Errorf(codes.FailedPrecondition, "%s: %v", n.cfg.Addr, err)
-		}
-		return n, nil
+	n := first(slices.Values(s.nodes), func(n *Node) bool { return n.cfg.Group == group })
+	if n == nil {
+		return nil, status.Errorf(codes.NotFound, "this server has no node of the group %q", group)
 	}
-	return nil, status.Errorf(codes.NotFound, "this server has no node of the group %q", group)
+	if n.closing.Err() != nil {
+		return nil, statusOf(ErrClosed)
+	}
+	if err := identity.Check(ctx, group, n.ID()); err != nil {
+		return nil, status.Errorf(codes.FailedPrecondition, "%s: %v", n.cfg.Addr, err)
+	}
+	return n, nil
 }
 
 // statusOf gives Unavailable to whatever a retry may mend.

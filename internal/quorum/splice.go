@@ -7,8 +7,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/lanternfeed/ebb/internal/quorum/store"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -29,29 +27,22 @@ func (n *Node) mendFromDamaged() bool {
 // splice makes a sound database in splicedDir out of the folder's, which must not be open, and s.
 func (f *folder) splice(ctx context.Context, s *spare) error {
 	cfg := f.cfg.storeConfig(func(error) {})
-	cfg.Tune = func(o *pebble.Options) {
-		if f.cfg.Tune != nil {
-			f.cfg.Tune(o)
-		}
-		o.DisableAutomaticCompactions = true // One might meet the damage.
-	}
 	if term, err := f.log.Term(s.at.Index); err != nil || term != s.at.Term {
 		return fmt.Errorf("the log lacks entry %d, where the copy ends", s.at.Index)
 	}
-	own, err := cfg.Position()
-	if err != nil {
+	other, dir := f.cfg.path(spareDir), f.cfg.path(splicedDir)
+	err := cfg.Splice(ctx, other, dir)
+	if !errors.Is(err, store.ErrBehind) {
 		return err
 	}
-	if own.Index < s.at.Index {
-		if f.store, err = store.OpenBeside(cfg, f.cfg.path(spareDir), f.cfg.WrittenOnce); err != nil {
-			return err
-		}
-		err = errors.Join(f.replay(s.at.Index), f.store.Close())
-		if f.store = nil; err != nil {
-			return err
-		}
+	if f.store, err = store.OpenBeside(cfg, other, f.cfg.WrittenOnce); err != nil {
+		return err
 	}
-	return cfg.Splice(ctx, f.cfg.path(spareDir), f.cfg.path(splicedDir))
+	err = errors.Join(f.replay(s.at.Index), f.store.Close())
+	if f.store = nil; err != nil {
+		return err
+	}
+	return cfg.Splice(ctx, other, dir)
 }
 
 // lendClosed sends a database that is too damaged to load, to one node at a time.

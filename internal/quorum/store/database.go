@@ -60,7 +60,7 @@ type database struct {
 }
 
 func (c Config) options() *pebble.Options {
-	o := &pebble.Options{FormatMajorVersion: pebble.FormatColumnarBlocks}
+	o := &pebble.Options{FormatMajorVersion: pebble.FormatColumnarBlocks, DisableAutomaticCompactions: c.noCompactions}
 	if c.Tune != nil {
 		c.Tune(o)
 	}

@@ -30,24 +30,15 @@ func (c Config) Receive(ctx context.Context, dir string, cache Cache, next func(
 	if err != nil {
 		return nil, err
 	}
-	applied, err := c.checkDatabase(dir)
+	// Opening it proves that every table that its manifest names is there.
+	applied, err := positionOf(dir, c.openDatabase)
+	if err == nil && applied.Index == 0 {
+		err = fmt.Errorf("%w: the snapshot is empty", ErrDamaged)
+	}
 	if errors.Is(err, ErrDamaged) { // The fault may be in a table from the cache.
 		err = errors.Join(err, cache.keepOnly(nil))
 	}
 	return applied, err
-}
-
-// checkDatabase opens one, which proves that every table that its manifest names is there.
-func (c Config) checkDatabase(dir string) (*pb.QuorumApplied, error) {
-	db, err := c.openDatabase(dir)
-	if err != nil {
-		return nil, err
-	}
-	applied, err := db.applied()
-	if err == nil && applied.Index == 0 {
-		err = fmt.Errorf("%w: the snapshot is empty", ErrDamaged)
-	}
-	return applied, db.guard.explain(errors.Join(err, db.shut()))
 }
 
 // ReceiveDamaged is Receive for a copy that only Splice may use. It adds nothing to cache.
@@ -55,16 +46,16 @@ func (c Config) ReceiveDamaged(dir string, cache Cache, next func() (*pb.QuorumC
 	if err := c.receiveFiles(dir, cache, next, func(_, _ string) error { return nil }); err != nil {
 		return nil, err
 	}
-	return c.positionOf(dir)
+	return positionOf(dir, c.openDamaged)
 }
 
-func (c Config) positionOf(dir string) (*pb.QuorumApplied, error) {
-	db, err := c.openDamaged(dir)
+func positionOf(dir string, open func(dir string) (*database, error)) (*pb.QuorumApplied, error) {
+	db, err := open(dir)
 	if err != nil {
 		return nil, err
 	}
 	applied, err := db.applied()
-	return applied, errors.Join(err, db.DB.Close())
+	return applied, db.guard.explain(errors.Join(err, db.DB.Close()))
 }
 
 func (c Config) receiveFiles(dir string, cache Cache, next func() (*pb.QuorumChunk, error), arrived func(table, stamp string) error) error {

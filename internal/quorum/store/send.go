@@ -144,20 +144,14 @@ func readChunks(fs vfs.FS, path string, visit func([]byte) error) error {
 		return err
 	}
 	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return err
-	}
-	for left := info.Size(); ; {
-		data := make([]byte, min(left, chunkSize))
-		if _, err := io.ReadFull(file, data); err != nil {
+	for offset := int64(0); ; offset += chunkSize {
+		data := make([]byte, chunkSize)
+		n, err := file.ReadAt(data, offset)
+		if err != nil && !errors.Is(err, io.EOF) {
 			return fmt.Errorf("%w: %w", ErrDamaged, err)
 		}
-		if err := visit(data); err != nil {
+		if err := visit(data[:n]); err != nil || n < chunkSize {
 			return err
-		}
-		if left -= int64(len(data)); left == 0 {
-			return nil
 		}
 	}
 }

@@ -10,11 +10,13 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/lanternfeed/ebb/internal/quorum/raftlog"
-	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
 // spliceBatch is how much Splice writes between flushes.
 const spliceBatch = 32 << 20
+
+// ErrBehind means that the live database must be brought to the other's position before a splice.
+var ErrBehind = errors.New("the database is behind the other")
 
 // Splice makes a sound database in dir out of the live one and the one in other, which must be at the
 // same position in the log. It works if each key can be read from one of them. No Store may be open.
@@ -35,7 +37,9 @@ func (c Config) Splice(ctx context.Context, other, dir string) (err error) {
 	if err := errors.Join(ownErr, theirErr, c.FS.RemoveAll(dir), c.checkRoom(other, raftlog.FolderBytes(c.FS, other), 0)); err != nil {
 		return err
 	}
-	if own.Index != theirs.Index || own.Term != theirs.Term {
+	if own.Index < theirs.Index {
+		return ErrBehind
+	} else if own.Index != theirs.Index || own.Term != theirs.Term {
 		return fmt.Errorf("the databases end at entries %d and %d", own.Index, theirs.Index)
 	}
 	db, err := c.openDatabase(dir)
@@ -43,15 +47,6 @@ func (c Config) Splice(ctx context.Context, other, dir string) (err error) {
 		return err
 	}
 	return errors.Join(db.fill(ctx, sources), db.shut())
-}
-
-// Position returns the live database's position in the log, even if it does not load. No Store may be open.
-func (c Config) Position() (*pb.QuorumApplied, error) {
-	live, err := c.liveDir()
-	if err != nil {
-		return nil, err
-	}
-	return c.positionOf(live)
 }
 
 // OpenBeside is Open for a damaged database. While it loads, Get takes the keys that are
@@ -63,6 +58,7 @@ func OpenBeside(cfg Config, other string, shared func(key []byte) bool) (*Store,
 	}
 	defer lender.DB.Close()
 	load := cfg.Load
+	cfg.noCompactions = true // One might meet the damage.
 	cfg.Load = func(db pebble.Reader) error { return load(borrower{db, lender.DB, shared}) }
 	return Open(cfg)
 }

@@ -41,6 +41,8 @@ type Config struct {
 	// The Store must then be closed and opened again.
 	Failed func(error)
 	Logger *slog.Logger
+
+	noCompactions bool
 }
 
 // Store is safe for concurrent use, but nothing may overlap Close except reads.
