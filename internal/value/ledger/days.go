@@ -31,8 +31,11 @@ func firstHour(hour int64) int64 { return hour / dayHours * dayHours }
 // A day is some heads of one day, in order.
 type day []tallyHead
 
-func (heads tallyHeads) byDay() (days []day) {
-	for _, h := range slices.SortedFunc(maps.Values(heads), func(a, b tallyHead) int { return cmp.Compare(a.Hour, b.Hour) }) {
+func byDay(heads []tallyHead) (days []day) {
+	slices.SortFunc(heads, func(a, b tallyHead) int {
+		return cmp.Or(cmp.Compare(a.Hour, b.Hour), cmp.Compare(a.Checksum, b.Checksum))
+	})
+	for _, h := range heads {
 		if len(days) == 0 || days[len(days)-1].start() != firstHour(h.Hour) {
 			days = append(days, nil)
 		}
@@ -52,9 +55,9 @@ func (d day) digest() (sum uint64) {
 }
 
 // fewest returns heads that stand for the given ones, with days in place of hours wherever they can be.
-func fewest(db pebble.Reader, hours tallyHeads) (heads []tallyHead, err error) {
+func fewest(db pebble.Reader, hours []tallyHead) (heads []tallyHead, err error) {
 	stored, err := readHeads(db, tableDayHeads)
-	for _, d := range hours.byDay() {
+	for _, d := range byDay(hours) {
 		if h := stored[d.start()]; h.MadeOf == d.digest() {
 			d = day{h}
 		}
@@ -63,15 +66,32 @@ func fewest(db pebble.Reader, hours tallyHeads) (heads []tallyHead, err error) {
 	return heads, err
 }
 
+// storedHours returns the heads of the stored tallies that reports use as they are.
+func (t *tallier) storedHours(ctx context.Context) (heads []tallyHead, err error) {
+	records, err1 := readHeads(t.db, tableHeads)
+	kept, err2 := readKept(t.db)
+	for hour := range kept {
+		own := records.take(hour)
+		c, err := t.choose(ctx, kept[hour], own)
+		if err != nil && !errors.Is(err, errTooLarge) {
+			return nil, err
+		}
+		if heads = append(heads, headsOf(c.counted)...); c.displaced == 0 {
+			heads = append(heads, own...)
+		}
+	}
+	return slices.AppendSeq(heads, maps.Values(records)), errors.Join(err1, err2)
+}
+
 // mergeDays returns proposals that store some of the days before an hour whose tallies are out of date.
 func mergeDays(ctx context.Context, db pebble.Reader, before int64) (proposals [][]byte, err error) {
-	hours, err1 := readHeads(db, tableHeads)
+	t := &tallier{db: db, progress: unheard}
+	hours, err1 := t.storedHours(ctx)
 	stored, err2 := readHeads(db, tableDayHeads)
-	if err := errors.Join(err1, err2, addKept(db, hours, 0, endOfTime, new(ledgerclient.Report))); err != nil {
+	if err := errors.Join(err1, err2); err != nil {
 		return nil, err
 	}
-	due := slices.DeleteFunc(hours.byDay(), func(d day) bool { return d.start()+dayHours > before || stored[d.start()].MadeOf == d.digest() })
-	t := &tallier{db: db, progress: unheard}
+	due := slices.DeleteFunc(byDay(hours), func(d day) bool { return d.start()+dayHours > before || stored[d.start()].MadeOf == d.digest() })
 	for _, d := range due[:min(len(due), roundDays)] {
 		merged := draft{sums: uplift.NewHour(nil, uplift.Rollouts{})}
 		err := t.eachTally(ctx, d, func(_ tallyHead, u *unpacked) error {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"errors"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -22,6 +23,7 @@ const (
 type draft struct {
 	sums               *uplift.Hour
 	assignments, facts uint64
+	clients            clients
 	// doubts are the outcomes for which later records may yet change whether their time's notices count as lost.
 	// They are kept out of the sums, and judged each time that the tally is read.
 	doubts                   block.Block
@@ -34,6 +36,7 @@ type draft struct {
 }
 
 func (d *draft) add(from *tallier, r *uplift.Record) error {
+	had := d.facts
 	if r.First {
 		d.assignments++
 		d.facts++
@@ -41,7 +44,7 @@ func (d *draft) add(from *tallier, r *uplift.Record) error {
 	if r.HasOutcome {
 		d.facts++
 	}
-	if d.spoilt || d.tooLarge {
+	if d.clients.add(r.ID.Source, d.facts-had); d.spoilt || d.tooLarge {
 		return nil
 	}
 	fair, sure, err := from.store.seen.judge(from.db, r)
@@ -70,13 +73,16 @@ func (d *draft) tidy(now int64) {
 	}
 }
 
+// listsClients starts a tally whose first section is its clients. Older ones start with a length, which is never zero.
+const listsClients = 0
+
 func (d *draft) encode(h tallyHead) tally {
 	if h.Assignments, h.Facts, h.TooLarge = d.assignments, d.facts, d.tooLarge; d.tooLarge {
 		*d = draft{sums: uplift.NewHour(nil, nil)}
 	}
 	rollouts, sums := d.sums.Encode()
-	var data []byte
-	for _, section := range [][]byte{block.Compress(rollouts), d.doubts.Compressed(), block.Compress(sums)} {
+	data := []byte{listsClients}
+	for _, section := range [][]byte{d.clients.encode(), block.Compress(rollouts), d.doubts.Compressed(), block.Compress(sums)} {
 		data = protowire.AppendBytes(data, section)
 	}
 	if h.Guessed = len(d.guesses) > 0; h.Guessed {
@@ -87,25 +93,28 @@ func (d *draft) encode(h tallyHead) tally {
 
 // unpacked is the contents of a tally.
 type unpacked struct {
-	rollouts, compressedSums, compressedGuesses []byte
-	doubts                                      block.Block
+	clients, rollouts, compressedSums, compressedGuesses []byte
+	doubts                                               block.Block
 }
 
 var errShortTally = errors.New("a stored tally is cut short")
 
 func (t *tally) unpack() (u unpacked, err error) {
-	var sections [3][]byte
-	rest := t.data
+	var sections [4][]byte
+	rest, listed := bytes.CutPrefix(t.data, []byte{listsClients})
 	for i := range sections {
+		if i == 0 && !listed {
+			continue
+		}
 		var n int
 		if sections[i], n = protowire.ConsumeBytes(rest); n < 0 {
 			return u, errShortTally
 		}
 		rest = rest[n:]
 	}
-	u.compressedSums, u.compressedGuesses = sections[2], rest
-	u.rollouts, err = block.Decompress(sections[0])
-	return u, errors.Join(err, u.doubts.Decode(sections[1]))
+	u.clients, u.compressedSums, u.compressedGuesses = sections[0], sections[3], rest
+	u.rollouts, err = block.Decompress(sections[1])
+	return u, errors.Join(err, u.doubts.Decode(sections[2]))
 }
 
 func (u *unpacked) mergeInto(h *uplift.Hour) error {

@@ -1,11 +1,13 @@
 package ledger
 
 import (
+	"errors"
 	"maps"
 	"math/rand/v2"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternfeed/ebb/internal/value/ledger/block"
@@ -126,5 +128,25 @@ func TestAGuardrailCountsARequestOnlyByItsNotice(t *testing.T) {
 			}
 			b.scan(t)
 		})
+	}
+}
+
+// A restore can bring estimators of named outcomes into a ledger that version 0.3 still opens.
+func TestSideEntriesGoWithACheckpointOfVersion03(t *testing.T) {
+	t.Parallel()
+	notices, outcomes := requests(1, 2)
+	b := bareWith(t, outcomes)
+	b.apply(commandFollow.with(0, must(proto.Marshal(&ebbv1.OutcomeUses{Uses: []*ebbv1.OutcomeUse{{Plan: "deep", Outcome: "orders"}}}))))
+	var late block.Block
+	late.Add(&notices[1])
+	b.apply(late.AppendTo(commandAppend.with(uint64(time.Second), nil)))
+	must(0, get(b.db, sideKey(0), func([]byte) error { return nil }))
+
+	s, batch := b.store, b.db.NewBatch()
+	must(0, errors.Join(s.seal(batch), s.seen.save(batch, storeFormat), tableJournal.clear(batch)))
+	s.meta.CheckpointBlocks, s.meta.CheckpointEntries = s.meta.Blocks, s.meta.Entries
+	must(0, errors.Join(batch.Set(tableMeta.key(), encode(&s.meta), nil), batch.Commit(pebble.NoSync), batch.Close()))
+	if err := b.Load(b.db); err != nil || len(b.scan(t)) != 1 {
+		t.Errorf("after the second upgrade: %v", err)
 	}
 }

@@ -34,7 +34,9 @@ func (s service) keepStep(ctx context.Context, before int64, cursor []byte) (nex
 	if _, whole, err := s.tallyRound(ctx, hourly, be.Uint64(cursor[1:])); !whole {
 		return cursor, err
 	}
-	written, err := s.proposeFromView(ctx, func(_ context.Context, db pebble.Reader) ([][]byte, error) { return keepSome(db, s.cfg.layout, before) })
+	written, err := s.proposeFromView(ctx, func(ctx context.Context, db pebble.Reader) ([][]byte, error) {
+		return keepSome(ctx, db, s.cfg.layout, before)
+	})
 	if written == 0 {
 		return tableSummaries.key(), err
 	}
@@ -42,41 +44,58 @@ func (s service) keepStep(ctx context.Context, before int64, cursor []byte) (nex
 }
 
 // keepSome returns proposals that keep the tallies of some hours before a time, or none if all are kept.
-func keepSome(db pebble.Reader, l layout, before int64) (proposals [][]byte, err error) {
+func keepSome(ctx context.Context, db pebble.Reader, l layout, before int64) (proposals [][]byte, err error) {
 	t, err := newTallier(db, l, uplift.Levels{})
 	if err != nil {
 		return nil, err
 	}
-	kept, err := readHeads(db, tableKeptHeads)
+	kept, err := readKept(db)
 	if err != nil {
 		return nil, err
 	}
 	var size uint64
 	for _, hour := range slices.Sorted(maps.Keys(t.heads)) {
 		h := t.heads[hour]
-		if was, ok := kept[hour]; hour >= hourOf(before) || h.From < t.store.doomedBefore || ok && was.Facts >= h.Facts || size > keepStepBytes {
+		if hour >= hourOf(before) || h.From < t.store.doomedBefore || size > keepStepBytes {
 			continue
 		}
 		if h.TooLarge {
 			return nil, status.Errorf(codes.FailedPrecondition, "no record was deleted, because in the hour from %s %v",
 				time.Unix(h.From, 0).UTC().Format(time.RFC3339), errTooLarge)
 		}
-		d := &draft{sums: uplift.NewHour(t.levels, nil), final: true}
-		u, err := t.unpack(hour)
-		if err == nil {
-			err = errors.Join(u.mergeInto(d.sums), u.doubts.Each(func(r *uplift.Record) error { return d.add(t, r) }))
-		}
+		final, err := t.toKeep(ctx, kept[hour], h)
 		if err != nil {
 			return nil, err
+		} else if final != nil {
+			proposals, size = append(proposals, final.proposals()...), size+final.Size
 		}
-		d.assignments, d.facts = h.Assignments, h.Facts
-		final := d.encode(tallyHead{Hour: hour, Kept: true})
-		proposals, size = append(proposals, final.proposals()...), size+final.Size
 	}
 	return proposals, nil
 }
 
-// restoreTally leaves out an hour that has been pruned here with its tally, or whose tally here has as many assignments and outcomes.
+// toKeep returns a kept tally of those of an hour's records that count, or nil if the kept ones have as much.
+func (t *tallier) toKeep(ctx context.Context, kept []tallyHead, records tallyHead) (*tally, error) {
+	c, err := t.choose(ctx, kept, []tallyHead{records})
+	if err != nil {
+		return nil, err
+	}
+	heads, err := t.otherRecords(ctx, &c)
+	if err != nil {
+		return nil, err
+	}
+	own, err := t.copyOf(ctx, heads...)
+	if err != nil || slices.ContainsFunc(c.kept, own.within) {
+		return nil, err
+	}
+	d := &draft{sums: uplift.NewHour(t.levels, nil), final: true}
+	err = t.eachTally(ctx, heads, func(_ tallyHead, u *unpacked) error {
+		return errors.Join(u.mergeInto(d.sums), u.doubts.Each(func(r *uplift.Record) error { return d.add(t, r) }))
+	})
+	d.assignments, d.facts, d.clients = own.Assignments, own.Facts, own.clients
+	return new(d.encode(tallyHead{Hour: records.Hour, Kept: true})), err
+}
+
+// restoreTally leaves out an hour that has been pruned here with its tally, and a tally that is here already.
 func (s service) restoreTally(ctx context.Context, piece *ebbv1.TallyPiece) error {
 	h := tallyHead{Hour: piece.GetHour(), Size: piece.GetSize(), Checksum: piece.GetChecksum(), Facts: piece.GetFacts(), Kept: true}
 	index := uint64(piece.GetIndex())
@@ -91,14 +110,14 @@ func (s service) restoreTally(ctx context.Context, piece *ebbv1.TallyPiece) erro
 	err := s.group.CatchUp(ctx)
 	if err == nil {
 		err = s.group.View(ctx, func(_ context.Context, db pebble.Reader) error {
-			return errors.Join(getIfPresent(db, tableKeptHeads.key(uint64(h.Hour)), decode(&had)), getIfPresent(db, tableForgotten.key(), decode(&forgotten)))
+			return errors.Join(getIfPresent(db, tableKeptHeads.key(uint64(h.Hour), h.Checksum), decode(&had)), getIfPresent(db, tableForgotten.key(), decode(&forgotten)))
 		})
 	}
-	if err == nil && h.Hour*hourSeconds >= forgotten && (!had.Kept || had.Facts < h.Facts) {
+	if err == nil && h.Hour*hourSeconds >= forgotten && !had.Kept {
 		err = s.proposeTallyStep(ctx, tallyStep{Head: h, Index: index}.proposal(piece.GetData()))
 	}
 	if errors.Is(err, errOvertaken) {
-		return status.Error(codes.Aborted, "another restore is sending a tally of the same hour")
+		return status.Error(codes.Aborted, "a prune has deleted a tally while it was being restored")
 	} else if err != nil {
 		return s.unavailable(err)
 	}

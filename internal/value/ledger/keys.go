@@ -23,14 +23,13 @@ const (
 	tableDate       table = 'd' // the date of that backup
 	tableEstimators table = 'e' // the estimators at the last checkpoint
 	tableForgotten  table = 'f' // the latest time that kept tallies were pruned before
-	tableKeptHeads  table = 'g' // hour: the head of its kept tally
+	tableKeptHeads  table = 'g' // hour and checksum: the head of a kept tally
 	tableHeads      table = 'h' // hour: the head of its tally
 	tableSummaries  table = 'i' // block number: its summary
 	tableJournal    table = 'j' // entry number: a batch of rows since the last checkpoint
 	tableKeys       table = 'k' // position, newest first: a signing key
 	tableFineReach  table = 'l' // what the fine tallies cover
 	tableMeta       table = 'm' // the meta record
-	tableSide       table = 'n' // which side entries the journal has
 	tableDoomed     table = 'p' // the latest time that a prune has begun to delete before
 	tableFineHeads  table = 'q' // five minutes' number: the head of their tally
 	tableFine       table = 'r' // that number, checksum and index: a piece of their tally

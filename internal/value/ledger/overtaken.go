@@ -19,10 +19,11 @@ import (
 // overtakenName marks such notices in the seen set. No outcome can have that name.
 const overtakenName = "-"
 
-// sideEntries are the numbers of those since the last checkpoint. Each starts with the number of the entry that follows it.
-type sideEntries struct{ First, Next uint64 }
-
-func sideKey(number uint64) []byte { return tableJournal.key(math.MaxUint64, number) }
+// sideKey is that of a side entry, which starts with the number of the entry that follows it. With no number, it is that of
+// their count. Both are in the journal's table, so that a checkpoint by any version deletes them together.
+func sideKey(number ...uint64) []byte {
+	return tableJournal.key(append([]uint64{math.MaxUint64}, number...)...)
+}
 
 // hasNotice reports whether an assignment's notice has come.
 func (s *seenSet) hasNotice(db pebble.Reader, id token.ID) (bool, error) {
@@ -37,9 +38,9 @@ func (s *store) addOvertaken(db pebble.Reader, batch *pebble.Batch, at time.Dura
 	if err := s.observeOvertaken(db, at, notices); err != nil || len(notices.Rows) == 0 {
 		return err
 	}
-	s.side.Next++
+	s.sideEntries++
 	entry := append(be.AppendUint64(nil, s.meta.Entries), journalEntry(at, notices)...)
-	return errors.Join(batch.Set(sideKey(s.side.Next-1), entry, nil), batch.Set(tableSide.key(), encode(&s.side), nil))
+	return errors.Join(batch.Set(sideKey(s.sideEntries-1), entry, nil), batch.Set(sideKey(), encode(&s.sideEntries), nil))
 }
 
 // observeOvertaken leaves only the notices that had not come before.
@@ -66,7 +67,7 @@ func (s *store) observeOvertaken(db pebble.Reader, at time.Duration, notices *bl
 
 // replayOvertaken replays the side entries from a number on that came before an entry of the journal, and returns the next number.
 func (s *store) replayOvertaken(db pebble.Reader, next, entry uint64) (_ uint64, err error) {
-	for due := s.estimators.zero != nil; due && err == nil && next < s.side.Next; {
+	for due := s.estimators.zero != nil; due && err == nil && next < s.sideEntries; {
 		err = get(db, sideKey(next), func(side []byte) error {
 			if due = be.Uint64(side) <= entry; !due {
 				return nil

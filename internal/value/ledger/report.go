@@ -58,17 +58,18 @@ func makeReport(ctx context.Context, db pebble.Reader, l layout, request *ebbv1.
 	t.progress, t.end = progress, t.store.meta.Blocks+1
 	report := &ledgerclient.Report{PrunedBefore: t.store.meta.PrunedBefore}
 	since, until := min(max(request.Since, 0), endOfTime), min(max(cmp.Or(request.Until, endOfTime), 0), endOfTime)
-	heads, err := t.cover(ctx, since, until)
+	records, err := t.cover(ctx, since, until)
 	if err == nil {
 		report.Remnants, err = t.hasRemnants(ctx, since, until)
-	}
-	if err == nil {
-		err = addKept(db, heads, since, until, report)
 	}
 	if err != nil {
 		return nil, err
 	}
-	sum, err := t.sum(ctx, heads)
+	var sum *uplift.Hour
+	heads, err := t.withKept(ctx, records, since, until, report)
+	if err == nil {
+		sum, err = t.sum(ctx, heads)
+	}
 	if report.TooLarge = errors.Is(err, errTooLarge); report.TooLarge {
 		return report, nil
 	} else if err != nil {
@@ -117,45 +118,10 @@ func (t *tallier) coverWhole(ctx context.Context, heads tallyHeads, first, last 
 	return nil
 }
 
-// facts adds up those of an hour, or of its parts.
-func (heads tallyHeads) facts(hour int64) uint64 {
-	sum := heads[hour].Facts
-	for part := fine.number(hourly.start(hour)); fine.start(part) < hourly.start(hour+1); part++ {
-		sum += heads[part].Facts
-	}
-	return sum
-}
-
-// addKept puts kept tallies among the heads. If a restore has brought records into such an hour, it may or may not have
-// counted them already. So whichever of the two has more assignments and outcomes stands for the hour.
-func addKept(db pebble.Reader, heads tallyHeads, since, until int64, report *ledgerclient.Report) error {
-	kept, err := readHeads(db, tableKeptHeads)
-	for hour, h := range kept {
-		switch from, to, records := hour*hourSeconds, (hour+1)*hourSeconds, heads.facts(hour); {
-		case to <= since || from >= until:
-		case from < since || to > until:
-			if records == 0 {
-				report.SplitHours++
-			} else if records != h.Facts {
-				report.RivalHours++
-			}
-		default:
-			if records > 0 && records != h.Facts {
-				report.RivalHours++
-			}
-			if h.Facts > records || records == 0 {
-				heads[hour] = h
-				report.KeptHours++
-			}
-		}
-	}
-	return err
-}
-
 var errTooLarge = errors.New("there are too many combinations of segment, plan, version and outcome to keep a tally of")
 
 // sum merges tallies. It reads them twice, because rows are split by the versions that served over the whole period.
-func (t *tallier) sum(ctx context.Context, byHour tallyHeads) (*uplift.Hour, error) {
+func (t *tallier) sum(ctx context.Context, byHour []tallyHead) (*uplift.Hour, error) {
 	heads, err := fewest(t.db, byHour)
 	if err != nil {
 		return nil, err

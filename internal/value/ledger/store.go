@@ -87,7 +87,7 @@ type store struct {
 	// The tallies cover all blocks before tallied. Those before thinned may have lost notices.
 	tallied, thinned uint64
 	fine             reach
-	side             sideEntries
+	sideEntries      uint64 // Since the last checkpoint; see overtaken.go.
 	// debris is what the last step of a prune left.
 	debris []debris
 }
@@ -105,7 +105,7 @@ func load(db pebble.Reader, l layout, e estimators) (*store, error) {
 	}
 	err = errors.Join(err, getIfPresent(db, tableCounted.key(), decode(&s.countedBefore)), getIfPresent(db, tableDoomed.key(), decode(&s.doomedBefore)),
 		getIfPresent(db, tableTallied.key(), decode(&s.tallied)), getIfPresent(db, tableThinned.key(), decode(&s.thinned)),
-		getIfPresent(db, tableFineReach.key(), decode(&s.fine)), getIfPresent(db, tableSide.key(), decode(&s.side)))
+		getIfPresent(db, tableFineReach.key(), decode(&s.fine)), getIfPresent(db, sideKey(), decode(&s.sideEntries)))
 	if e.zero != nil {
 		err = errors.Join(err, getIfPresent(db, tableEstimators.key(), s.estimators.decode))
 	}
@@ -122,7 +122,7 @@ func load(db pebble.Reader, l layout, e estimators) (*store, error) {
 // replayJournal asks for each entry by its number, so that a peer's database can stand in for a damaged one.
 func (s *store) replayJournal(db pebble.Reader) error {
 	var rows block.Block
-	for number, side := s.meta.CheckpointEntries, s.side.First; number <= s.meta.Entries; number++ {
+	for number, side := s.meta.CheckpointEntries, uint64(0); number <= s.meta.Entries; number++ {
 		var err error
 		if side, err = s.replayOvertaken(db, side, number); err == nil && number < s.meta.Entries {
 			err = get(db, tableJournal.key(number), func(entry []byte) error { return s.replayEntry(db, number, entry, &rows) })
@@ -278,10 +278,6 @@ func (s *store) checkpoint(batch *pebble.Batch) error {
 	saved, err := s.estimators.encode()
 	err = errors.Join(err, s.seal(batch), s.seen.save(batch, s.meta.Format),
 		batch.Set(tableEstimators.key(), saved, nil), tableJournal.clear(batch))
-	if s.side.First < s.side.Next {
-		s.side.First = s.side.Next
-		err = errors.Join(err, batch.Set(tableSide.key(), encode(&s.side), nil))
-	}
-	s.meta.CheckpointBlocks, s.meta.CheckpointEntries = s.meta.Blocks, s.meta.Entries
+	s.meta.CheckpointBlocks, s.meta.CheckpointEntries, s.sideEntries = s.meta.Blocks, s.meta.Entries, 0
 	return err
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -28,6 +29,9 @@ type tallier struct {
 	from    int64
 	heads   tallyHeads
 	fresh   map[int64]tally // Those that are not in the database.
+
+	// without are the kept tallies whose clients are left out of a tally that is made anew.
+	without []hourCopy
 
 	rows   block.Block
 	latest int64 // The latest time of issue that has been read.
@@ -209,8 +213,8 @@ func (t *tallier) reopen(hour int64) (*draft, error) {
 	if err == nil {
 		err = errors.Join(rollouts.Merge(u.rollouts), u.doubts.Each(func(r *uplift.Record) error { return d.add(t, r) }))
 	}
-	d.assignments, d.facts, d.tooLarge = h.Assignments, h.Facts, h.TooLarge
-	return d, err
+	d.assignments, d.facts, d.clients, d.tooLarge = h.Assignments, h.Facts, nil, h.TooLarge
+	return d, errors.Join(err, d.clients.merge(u.clients))
 }
 
 func (t *tallier) unpack(hour int64) (unpacked, error) {
@@ -262,7 +266,7 @@ func (t *tallier) remake(ctx context.Context, since, until, now int64) (*draft, 
 func (t *tallier) sumUp(ctx context.Context, since, until, now int64, known uplift.Rollouts) (*draft, error) {
 	d := &draft{sums: uplift.NewHour(t.levels, known)}
 	add := func(r *uplift.Record) error {
-		if r.Issued < since || r.Issued >= until {
+		if r.Issued < since || r.Issued >= until || slices.ContainsFunc(t.without, func(c hourCopy) bool { return c.mayHave(r.ID.Source) }) {
 			return nil
 		}
 		return d.add(t, r)

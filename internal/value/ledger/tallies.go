@@ -69,10 +69,20 @@ type tallyHeads map[int64]tallyHead
 
 func readHeads(db pebble.Reader, t table) (tallyHeads, error) {
 	heads := tallyHeads{}
-	return heads, t.each(db, t.key(), func(_, value []byte) error {
+	return heads, eachHead(db, t, func(h tallyHead) { heads[h.Hour] = h })
+}
+
+// readKept returns the heads of each hour's kept tallies.
+func readKept(db pebble.Reader) (map[int64][]tallyHead, error) {
+	kept := map[int64][]tallyHead{}
+	return kept, eachHead(db, tableKeptHeads, func(h tallyHead) { kept[h.Hour] = append(kept[h.Hour], h) })
+}
+
+func eachHead(db pebble.Reader, t table, visit func(tallyHead)) error {
+	return t.each(db, t.key(), func(_, value []byte) error {
 		var h tallyHead
 		err := decode(&h)(value)
-		heads[h.Hour] = h
+		visit(h)
 		return err
 	})
 }
@@ -147,11 +157,10 @@ func (s *store) takePiece(db pebble.Reader, batch *pebble.Batch, h tallyHead, in
 		return false, nil
 	}
 	hour := uint64(h.Hour)
-	if heads == tableKeptHeads {
-		var had tallyHead
-		if err := getIfPresent(db, heads.key(hour), decode(&had)); err != nil || had.Facts > h.Facts {
-			return false, err
-		}
+	// A kept tally replaces no other, since none can be made again; see copies.go.
+	key := heads.key(hour)
+	if h.Kept {
+		key = heads.key(hour, h.Checksum)
 	}
 	if err := batch.Set(pieces.key(hour, h.Checksum, index), piece, nil); err != nil || index+1 < h.pieces() {
 		return true, err
@@ -159,9 +168,9 @@ func (s *store) takePiece(db pebble.Reader, batch *pebble.Batch, h tallyHead, in
 	earlier, checksum := uint64(0), ledgerclient.TallyChecksum(h.Hour, h.Facts)
 	var replaced [][]byte
 	err = eachBetween(db, pieces.key(hour), pieces.key(hour+1), func(key, value []byte) error {
-		if be.Uint64(key[9:]) != h.Checksum {
+		if own := be.Uint64(key[9:]) == h.Checksum; !own && !h.Kept {
 			replaced = append(replaced, slices.Clone(key))
-		} else if be.Uint64(key[17:]) < index {
+		} else if own && be.Uint64(key[17:]) < index {
 			earlier, checksum = earlier+1, ledgerclient.UpdateChecksum(checksum, value)
 		}
 		return nil
@@ -172,7 +181,7 @@ func (s *store) takePiece(db pebble.Reader, batch *pebble.Batch, h tallyHead, in
 	for _, key := range replaced {
 		err = errors.Join(err, batch.Delete(key, nil))
 	}
-	return true, errors.Join(err, batch.Set(heads.key(hour), encode(&h), nil))
+	return true, errors.Join(err, batch.Set(key, encode(&h), nil))
 }
 
 // deleteHours deletes the hours before one from tables of heads or pieces.
@@ -185,14 +194,14 @@ func deleteHours(batch *pebble.Batch, before int64, tables ...table) (err error)
 
 // sendKept sends the kept tallies as parts of a scan, and returns how many that took.
 func sendKept(db pebble.Reader, send func(*ebbv1.ScanPart) error) (sent uint64, err error) {
-	heads, err := readHeads(db, tableKeptHeads)
-	if err != nil {
+	var heads []tallyHead
+	if err := eachHead(db, tableKeptHeads, func(h tallyHead) { heads = append(heads, h) }); err != nil {
 		return 0, err
 	}
-	for _, hour := range slices.Sorted(maps.Keys(heads)) {
-		t, err := readTally(db, heads[hour])
+	for _, h := range heads {
+		t, err := readTally(db, h)
 		for index := uint64(0); err == nil && index < t.pieces(); index, sent = index+1, sent+1 {
-			piece := &ebbv1.TallyPiece{Hour: hour, Index: uint32(index), Data: t.piece(index), Size: t.Size, Checksum: t.Checksum, Facts: t.Facts}
+			piece := &ebbv1.TallyPiece{Hour: h.Hour, Index: uint32(index), Data: t.piece(index), Size: t.Size, Checksum: t.Checksum, Facts: t.Facts}
 			err = send(&ebbv1.ScanPart{Part: &ebbv1.ScanPart_Tally{Tally: piece}})
 		}
 		if err != nil {

@@ -257,7 +257,7 @@ func TestTalliesSayWhatAScanDoes(t *testing.T) {
 					keptBefore = historyStart + hourSeconds
 					b.apply(commandClose.with(uint64(keptBefore), nil))
 					b.tally(t, math.MaxInt)
-					for _, proposal := range must(keepSome(b.db, b.layout, keptBefore)) {
+					for _, proposal := range must(keepSome(t.Context(), b.db, b.layout, keptBefore)) {
 						b.apply(proposal)
 					}
 					b.prune(keptBefore)
@@ -277,8 +277,7 @@ func TestTalliesSayWhatAScanDoes(t *testing.T) {
 			for _, proposal := range must(mergeDays(t.Context(), b.db, hourOf(endOfTime))) {
 				b.apply(proposal)
 			}
-			hours := must(readHeads(b.db, tableHeads))
-			must(0, addKept(b.db, hours, 0, endOfTime, new(ledgerclient.Report)))
+			hours := must(must(newTallier(b.db, b.layout, uplift.Levels{})).storedHours(t.Context()))
 			if heads := must(fewest(b.db, hours)); len(heads) != 1 {
 				t.Errorf("the day takes %d tallies", len(heads))
 			}
@@ -353,25 +352,4 @@ func TestLateNoticesMakeNoReportReadTheirHourAgain(t *testing.T) {
 		t.Skip("expected to fail: sums cannot give up the outcomes that were filed as unfair")
 	}
 	t.Error("the bug is gone: make this an ordinary test, and change the README")
-}
-
-// This test is expected to fail. See journal/bugs/bug-what-value-stated-falsely.md.
-func TestAKeptTallyAddsUpWithAnotherClustersRecords(t *testing.T) {
-	t.Parallel()
-	from, to := newBare(smallLayout, 4<<20), newBare(smallLayout, 4<<20)
-	defer func() { from.db.Close(); to.db.Close() }()
-	theirs, _ := requests(1, 200)
-	ours, _ := requests(2, 100)
-	from.add(theirs)
-	to.add(ours)
-	from.apply(commandClose.with(historyStart+hourSeconds, nil))
-	from.tally(t, math.MaxInt)
-	for _, proposal := range must(keepSome(from.db, from.layout, historyStart+hourSeconds)) {
-		to.apply(proposal)
-	}
-	report := must(makeReport(t.Context(), to.db, to.layout, &ebbv1.ValueReportRequest{Missing: ledgerclient.Missing{"": zero}}, unheard))
-	if report.RivalHours == 1 && report.Outcomes[0].Plans[0].Untreated == 200 {
-		t.Skip("expected to fail: a kept tally does not say whose requests it has")
-	}
-	t.Errorf("the bug is gone or has changed: %+v", report)
 }
