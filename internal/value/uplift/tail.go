@@ -62,5 +62,21 @@ func (a *arms) unseen() float64 {
 	if few, many := smaller.events(), larger.events(); min(few, many) >= manyInArm && few+many >= manyInAll && !larger.hasWindfalls(smaller.effective()) {
 		margin = min(margin, roomFor(max(roomOfMany*spread*spread, leastRoomOfMany), own, lent))
 	}
-	return margin
+	return min(margin, a.lognormalMargin())
+}
+
+// lognormalMargin is the margin that amounts would have if all of a lognormal tail had been seen. It rests on their
+// logarithms, so one huge amount hardly moves it. It is infinite for other outcomes. See journal/least-width.md.
+func (a *arms) lognormalMargin() float64 {
+	smaller, larger := a.bySize()
+	if min(smaller.lowest.value, larger.lowest.value) <= 0 || larger.hasWindfalls(0) {
+		return math.Inf(1)
+	}
+	amounts := smaller.nonzero + larger.nonzero
+	spread := (smaller.spread()*smaller.nonzero + larger.spread()*larger.nonzero) / amounts
+	// Both the spread and an arm's mean may be too low by chance.
+	spread *= 1 + t95*math.Sqrt(2/amounts)
+	mean := max(smaller.mean(), larger.mean())
+	relativeVariance := math.Exp(spread)*(smaller.requests+larger.requests)/amounts - 1
+	return t95 * mean * math.Sqrt(max(relativeVariance, 0)*(1/smaller.effective()+1/larger.effective()))
 }

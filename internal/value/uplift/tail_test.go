@@ -89,3 +89,17 @@ func TestAnIntervalAllowsForLargeOutcomesThatNeverCame(t *testing.T) {
 	}
 	t.Error("the limit is gone: make this an ordinary test, and change the documents")
 }
+
+// The plan's replies have about 130 purchases, and the others about 500.
+func TestOneHugePurchaseDoesNotWidenAnInterval(t *testing.T) {
+	slowtest.Sweep(t)
+	t.Parallel()
+	var v upliftest.Verdict
+	replies := upliftest.Service{Plans: 1, Wanted: 0.2}.Serve(1, 32_000)
+	for seed := range uint64(200) {
+		v.Add(seed, replies, upliftest.Purchases(0.02), 0.1)
+	}
+	if t.Logf("%.3f hold the truth, at %.2f times a plain comparison's width", v.Coverage(), v.Width()); v.Given < 200 || v.Coverage() < 0.93 || v.Width() > 1.3 {
+		t.Error("want 0.93 and 1.3")
+	}
+}

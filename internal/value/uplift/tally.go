@@ -44,7 +44,7 @@ type Tally struct {
 type segmentTally struct {
 	name     string  // as first spelt
 	baseline squares // Of the untreated requests.
-	levels   *bound
+	levels   *steadyBound
 	answers  answers
 	sticky   stickyTally
 	answered timeline // nil past watchedSegments
