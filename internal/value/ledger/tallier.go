@@ -274,6 +274,8 @@ func (t *tallier) sumUp(ctx context.Context, since, until, now int64, known upli
 	var thinned, spoilt bool
 	err := t.eachBlock(ctx, 0, t.end, since, until, func(number uint64, rows *block.Block) (err error) {
 		newest := summarize(rows).Newest
+		// Most blocks are read only for a few late outcomes.
+		rows.Rows = slices.DeleteFunc(rows.Rows, func(r block.Row) bool { return int64(r.Issued) < since || int64(r.Issued) >= until })
 		if thinned = thinned || number < t.store.thinned; thinned {
 			err = t.store.restoreNotices(t.db, rows)
 		}

@@ -353,3 +353,28 @@ func TestLateNoticesMakeNoReportReadTheirHourAgain(t *testing.T) {
 	}
 	t.Error("the bug is gone: make this an ordinary test, and change the README")
 }
+
+// One outcome in 50 is late, so every later block has some from the time that must be read.
+func BenchmarkAReportFromAnExactTime(b *testing.B) {
+	ledger, random, due := newBare(standardLayout, 64<<20), rand.New(rand.NewPCG(1, 1)), map[int64][]uplift.Record{}
+	defer ledger.db.Close()
+	for second := range int64(historySeconds) {
+		for client := range uint64(200) {
+			a := token.Assignment{ID: token.ID{Source: client * 0x9e3779b97f4a7c15, Seq: uint64(second + 1)}, Issued: historyStart + second, Plan: "deep", Probability: 0.5, SampleRate: 1}
+			delay := 1 + random.Int64N(30)
+			if a.User = random.Uint64N(1 << 48); random.IntN(50) == 0 {
+				delay += random.Int64N(historySeconds)
+			}
+			due[second] = append(due[second], uplift.Record{Assignment: a})
+			due[second+delay] = append(due[second+delay], uplift.Record{Assignment: a, HasOutcome: true, Outcome: random.Float64()})
+		}
+		ledger.add(due[second])
+		delete(due, second)
+	}
+	for ledger.store.thinned < ledger.store.meta.Blocks {
+		ledger.applyAll(must(thinBlocks(b.Context(), ledger.db, ledger.layout, ledger.store.thinned, ledger.store.meta.Blocks, endOfTime)))
+	}
+	for b.Loop() {
+		must(makeReport(b.Context(), ledger.db, ledger.layout, &ebbv1.ValueReportRequest{Since: historyStart + 150, Until: historyStart + 300}, unheard))
+	}
+}
