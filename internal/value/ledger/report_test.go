@@ -182,4 +182,20 @@ func TestKeptTalliesOfEarlierVersionsAreRead(t *testing.T) {
 	var want ledgerclient.Report
 	must(0, json.Unmarshal(must(os.ReadFile("testdata/kept-0.4.json")), &want))
 	c.requireReport(0, &want)
+
+	// The expected report must be what those records give, and they must not count again beside tallies that list no clients.
+	start := int64(endOfTime)
+	edited(c.backup(), func(part *ebbv1.ScanPart) {
+		if part.GetTally() != nil {
+			start = min(start, hourly.start(part.GetTally().Hour))
+		}
+	})
+	var rows block.Block
+	for _, r := range history(rand.New(rand.NewPCG(1, 2)), start, 2000) {
+		r.First = false // When the file was made, a named outcome did not stand for its request.
+		rows.Add(&r)
+	}
+	must(c.client.RestoreParts(patient(t), func(give func(*ebbv1.ScanPart, *block.Block) error) error { return give(new(ebbv1.ScanPart), &rows) }))
+	c.requireReport(0, &want)
+	c.requireReport(0, c.scanReport())
 }
