@@ -32,7 +32,7 @@ func (r *valueReport) noteLedger(from *ledgerclient.Report) {
 		"run it again, or give --since %s.", utc(from.PrunedBefore))
 	r.note(from.KeptHours > 0, "Value also counts the kept tallies of %d hours whose records were pruned.", from.KeptHours)
 	r.note(from.SplitHours > 0, "The period begins or ends within an hour that has only its tally left. That hour is left out.")
-	r.note(from.RivalHours > 0, "%d hours have both a kept tally and restored records, which it may have counted. "+
+	r.note(from.RivalHours > 0, "%d hours have a kept tally, and records or another tally of the same clients. "+
 		"A whole hour counts by the one with more requests and outcomes. A part of an hour counts by its records, which may lack late outcomes.", from.RivalHours)
 	r.note(from.TooLarge && from.PrunedBefore > 0, "The period has too many segments for tallies, so only its records were read. Any hours that have only a tally left are missing.")
 	r.note(len(from.OtherNames) > 0, "These outcomes have been recorded, and are reported once they are under measure.outcomes: %.500s.", strings.Join(from.OtherNames, ", "))

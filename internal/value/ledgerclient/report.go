@@ -29,7 +29,7 @@ type Report struct {
 	// Remnants says that some of the records are from before that time.
 	Remnants bool `json:"remnants"`
 	// KeptHours have only their tallies left. SplitHours are such hours that the period has only a part of, and so leaves out.
-	// RivalHours have both a kept tally and other records, and count by the larger. A part of one counts by its records.
+	// RivalHours have a kept tally and another copy of its clients' requests, and count by the larger. A part of one counts by its records.
 	KeptHours  int `json:"kept_hours"`
 	SplitHours int `json:"split_hours"`
 	RivalHours int `json:"rival_hours"`
