@@ -141,6 +141,7 @@ func (r *route) converse(ctx context.Context, l *place.Line, out *link.Queue) er
 	if err != nil {
 		return err
 	}
+	transport.UnwatchDuringPulse(conn)
 	var names lanewire.HostNames
 	var hosts []string
 	// The writer lets every goroutine that can run go first: baseline's call leaves sooner, and a plan's parts leave together.
@@ -207,9 +208,12 @@ func (r *route) Hangup(l *place.Line) {
 
 func (r *route) Send(l *place.Line, m *pb.FromClient) {
 	r.withholdLocked(l.Link.(*line), m)
-	size := 0
-	for _, step := range m.Part.GetSteps() {
+	l.Link.(*line).out.Put(lanewire.FromClient, m, sizeOf(m.Part.GetSteps()))
+}
+
+func sizeOf(steps []*pb.Step) (size int) {
+	for _, step := range steps {
 		size += len(step.Call)
 	}
-	l.Link.(*line).out.Put(lanewire.FromClient, m, size)
+	return size
 }
