@@ -18,10 +18,28 @@ In Go a step is a blocking call, so it cannot end without handing its result to 
 In Java, a step is no longer a future. Its only method is `join()`, and a plan is blocking code. That deleted all the detections, and a change of threads for each answer. It costs a thread for each running plan or part, until the cutoff at most.
 Python's client for threads already worked so.
 
-Under asyncio a step is a coroutine, which the plan may put in a task. Ebb already saw each task of a plan being made, to charge its CPU. It now also notes whether the task's outcome was taken, and a step counts only if that holds for every task between it and the plan.
+Under asyncio a step is a coroutine, which the plan may put in a task. Ebb already saw each task of a plan being made, to charge its CPU. It now also [follows each answer](#following-the-answers) from task to task.
 That needs a subclass of `Task`, so the application's own task factory no longer makes a plan's tasks. A plan that only waits for a task with `asyncio.wait`, and never asks for its result, now fails with an error that says so.
 
 The conformance suite's `impatient` plan goes on without a call that then succeeds, and must fail in every client.
+
+## Following the answers
+
+The first version gave each task a flag, which any call of `result()` or `exception()` set, and required it of every task between a step and the plan. It asked whether a task was looked at, and not by whom.
+So a partial plan was served if a done-callback logged the task's error, if a watcher task awaited it, or if `wait_for` cancelled it between two steps. And a plan that cancelled its idle queue workers was never served.
+
+Now each task holds the set of answers that have reached it, and taking its result copies them to the taker. A plan must return with all of them in hand. Whatever Ebb does not know as taking leaves them behind, which fails the plan.
+
+| Option | Outcome |
+|---|---|
+| Only Go's rule: no step failed or is unfinished | It serves the `impatient` plan. |
+| Count `result()` and not `exception()` | A callback can log with either, and a task group calls only the second. |
+| Require the plan to be woken by each step | `gather` wakes it only for the last. |
+| Require the plan to be blocked throughout each step | It fails a plan that starts a `gather`, does other work and then awaits it. |
+| Count the answers of any cancelled task | It serves a plan that gave up between two steps. |
+| **Answers pass only to a task of the plan, directly or through asyncio's own callbacks** | Chosen. A worker's pass when the plan's own code cancels it while it awaits an empty queue. |
+
+Only the last was built. Of the new cases in `test_client.py`, five partial plans were served before it.
 
 ## What no design can see
 

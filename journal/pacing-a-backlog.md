@@ -58,3 +58,10 @@ That bound was at first 5,000, from when a record cost 20 µs, and nobody moved 
 With `GOMAXPROCS=1 go run -C bench ./records -clients 1 -workers 128` a record now costs 6.2 µs, or 5.3 with 1,000 workers and 7.9 under a profiler. That includes signing its token.
 Turns of 20 ms would then wake 300 callers at once, and 128 workers could never pass 6,400 a second. So fast turns come sooner and are no larger.
 Half a million records on one core now take under 30 s in the test of the pace. Baseline's p99 at this pace was not measured on real processes.
+
+## Python and Java
+
+The agent answers a batch through `Record`, so a ledger's outage was already paced for its clients. A backlog that the agent never saw waiting was not: after its own restart, from a saved file, or sent straight to a server.
+The clients now leave 0.1 s between a backlog's batches of 1,000, or less once 250 new outcomes have come, which is Go's four times the usual rate. A caller that waits in `close` or `flush` lifts the pace, or an exit would leave more behind.
+
+It is a few lines in each client. Slowing the answers in the shared HTTP handler would have been written once, but would also slow bulk uploads and exits. A fixed gap would drop outcomes above 10,000 a second. Baseline's p99 during such a backlog was not measured.

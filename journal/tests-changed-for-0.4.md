@@ -89,8 +89,8 @@ The model that made these changes wrote these rows.
 | Test | Change |
 |---|---|
 | `ledger/testdata/kept-0.4.json` | It was regenerated for a new estimator, so it does not show that the old figures survive. Its backup is unchanged. |
-| Java's conformance case `failed` | The plan throws, where it returned null. |
-| Go's conformance case `impatient` | It cancels its call, so it does not cover a call that then succeeds. |
+| Java's conformance case `failed` | The plan threw, where it had returned null. It returns null again, which Java had begun to serve, and `ClientTest` covers both. |
+| Go's conformance case `impatient` | It cancelled its call by a timer, and passed if that was slow. Now it gives up once the gate has the call, which then succeeds. |
 
 `TestAWrongCutForMildTroubleIsOverIn45Seconds` is new, and its author dropped its case of failing baselines. Nobody reviewed that.
 

@@ -29,3 +29,16 @@ Sharing one write among a plan's calls, with fewer timers and readings of the cl
 
 **What failed.** One run in six with the side call had no plans at all. The likely causes, by reading, were that a cold run's time was taken for the plan's cost, and that the most valuable plan got every trial. A cold run now counts half, and plans take turns. `TestAPlanThatFitsOnlyWhenWarmIsNotShutOutEvenBesideAFavorite` covers both.
 Two short runs after that enhanced 52% and 56%, with p99 at 0.99 and 1.04. The first shared its cores with tests, and had 1.31 while it ramped up. Whether the change or the machine lowered the share is not known.
+
+## The plan's own task was never metered
+
+The test above failed 2 runs of 6 on an idle machine. With each run of the plan logged, it failed 4 of 20, and none of 20 with no plan offered. The plan ran up to four more times after its first.
+The agent had been told that those runs cost nothing, and that the last cost 8.4 ms, for a plan of 3 ms.
+
+**Cause.** The task factory metered a task only if a plan made it, and a plan's own task is made by the client. Its time was read only at the two ends of a step. So a cancelled step was free, and a finished one paid for baseline's turns too. The test of charging computed only in `gather`.
+
+**A second cause** was in the agent. A trial counts half, and the mean then moved by a sixteenth for each run, so a plan that costs a third too much ran for 72 requests of 1,000. If it was always late, every run counted half, and it ran for all 1,000.
+Now only a whole run is halved, and the mean is a plain one until it has 16 runs. It runs for at most 12 of 1,000.
+
+**The test was wrong too.** After both fixes the plan never ran again in 16 runs, yet two failed at a load average of 75, and so did 1 of 16 with no plan offered (1.14). A thread's CPU clock there sometimes jumps by 2 to 7 ms, and the p99 of 130 requests is mostly their maximum.
+It now counts the work done during each request, plus the median of the other CPU time. Its load and limit are the same. It passed 20 of 20 at a load average of 58, and gives 1.32 to 1.33 in four runs of a client that reports no CPU.

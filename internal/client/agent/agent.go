@@ -1,7 +1,7 @@
 // Package agent is the SDK behind a local socket, for a front end that is not written in Go.
 //
 // The application runs its baseline and its plans itself. It tells the agent of each request, which goes
-// through ebb.Do here, and sends the plan's calls through the agent. docs/agent.md defines the protocol.
+// through ebb.Do here, and sends the plan's calls through the agent. clients/PROTOCOL.md defines the protocol.
 package agent
 
 import (

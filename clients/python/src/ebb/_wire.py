@@ -1,4 +1,4 @@
-"""The frames of the agent's protocol, which docs/agent.md defines."""
+"""The frames of the agent's protocol, which clients/PROTOCOL.md defines."""
 
 import functools
 import math

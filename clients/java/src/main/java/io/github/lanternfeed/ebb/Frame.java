@@ -7,7 +7,7 @@ import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Collection;
 
-/** A frame that is being written. docs/agent.md defines the protocol. */
+/** A frame that is being written. clients/PROTOCOL.md defines the protocol. */
 final class Frame {
   static final int BEGIN = 1;
   static final int DONE = 2;
