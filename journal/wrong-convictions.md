@@ -48,6 +48,12 @@ Over all kinds of flicker, 4 runs of 480 have a cut of a minute, against 20.
 Used for every cut, the quicker regrowth took `hidden-store` from 8 broken windows to 13. Turning growth back at a hint left it at 13. So it applies only where baseline neither failed nor doubled its time, and that scenario is at 8 again. A wrong cut for gross trouble still lasts a minute or more.
 Other cells were not tried as controls: they say that trouble is local, but not whose it is.
 
+## A plan that was not running
+
+`TestThePromisesHoldThroughAFront` once waited 90 s in vain for a new replica to serve. 400 plain repeats on loaded cores did not show it. With random spells of slowness added to its baseline, 1 run of 150 was held for over a minute.
+The cell had convicted the plan while every replica was dead. It counted as active for 10 s after its last attempt, and noise kept step with two probes that stopped nothing. Its "harmful" rate was then what was left of a fading mean, so it regrew at almost no attempts a second.
+Now only a plan that has run since just before the trouble can be guilty (`TestAPlanThatDidNotRunIsNotCut`). The first failure left no record of its reasons, so that this was its cause is likely, and not proved. Those tests now print the cluster's status when they fail.
+
 ## Results
 
 Each is two simulated pairs at 300 hosts. Those marked * are from before the last two rows of the first table, and before the quicker regrowth was narrowed.

@@ -40,7 +40,18 @@ func startPilot(t testing.TB, configFile string, as transport.Config) (addrs ser
 	t.Helper()
 	spawnEbb(t, "server", "--json", "--bootstrap", "--config", configFile, "--data", t.TempDir(), "--certs", as.CertDir,
 		"--listen", freeAddr(), "--relay-listen", freeAddr(), "--http", freeAddr()).firstJSON(&addrs)
+	logStatusOnFailure(t, as, addrs.Server)
 	return addrs
+}
+
+func logStatusOnFailure(t testing.TB, as transport.Config, server string) {
+	t.Cleanup(func() {
+		if t.Failed() {
+			status := spawnEbb(t, "status", "--server", server, "--certs", as.CertDir)
+			status.wait()
+			t.Log(status.stdout.String())
+		}
+	})
 }
 
 // awaitStatus waits for the leader's status to be as wanted.

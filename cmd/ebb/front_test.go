@@ -184,6 +184,7 @@ func TestThePromisesHoldThroughAFront(t *testing.T) {
 			at := serverAddrs{Server: freeAddr(), Relay: freeAddr(), HTTP: freeAddr()}
 			serve := []string{"server", "--json", "--data", t.TempDir(), "--listen", at.Server, "--relay-listen", at.Relay, "--http", at.HTTP}
 			server := spawnEbb(t, append(serve, "--bootstrap", "--config", writeFile(t, "ebb.yaml", modelConfig))...)
+			logStatusOnFailure(t, transport.Config{}, at.Server)
 			var lastExtra atomic.Pointer[time.Time]
 			light := wire.serve(t, func(request string) string { time.Sleep(20 * time.Millisecond); return "baseline:" + request })
 			heavy := wire.serve(t, func(request string) string { lastExtra.Store(new(time.Now())); return "enhanced:" + request })

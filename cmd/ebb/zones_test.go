@@ -67,8 +67,9 @@ func TestAZoneBorrowsAReplicaUntilItsBytesCostTooMuch(t *testing.T) {
 
 			// A call is worth 0.0001, and its 10 KB now cost ten times that.
 			expect(t, 0, "cross_zone_cost_per_gb", "config", "apply", writeFile(t, "ebb.yaml", config+"network: {cross_zone_cost_per_gb: 100}"), "--server", pilot.Server)
-			await("the loan to end", func(p *pb.PolicyStatus) bool {
-				return slices.ContainsFunc(p.GetZonePools(), func(z *pb.ZonePoolStatus) bool { return z.Zone == "b" && z.Closed })
+			await("the loan to end", func(p *pb.PolicyStatus) bool { // A replica that stalls closes both zones.
+				return slices.ContainsFunc(p.GetZonePools(), func(z *pb.ZonePoolStatus) bool { return z.Zone == "b" && z.Closed }) &&
+					slices.ContainsFunc(p.GetZonePools(), func(z *pb.ZonePoolStatus) bool { return z.Zone == "a" && !z.Closed })
 			})
 			awaitMore(t, "the news to spread", &fronts["b"].requests, 300)
 			before := fronts["b"].enhanced.Load()

@@ -51,7 +51,7 @@ func (s *Scope) beginProbe(g *signal, trouble spell, suspects []*work, narrow bo
 		if w.state == free && w.probes == 0 {
 			w.evidence, w.load = g.describe(trouble.peak), w.at.requests.rate()
 		}
-		w.rose = w.grew()
+		w.ran, w.rose = w.unused <= trouble.lasted+g.probe.lag, w.grew()
 		w.beginProbe(w.latest.rate())
 	}
 }
@@ -144,6 +144,7 @@ func (s *signal) remember(v verdict) {
 // judge ends a signal's probe.
 func (s *Scope) judge(g *signal) {
 	p, v := g.probe, g.verdict()
+	v.guilty = those(v.guilty, func(w *work) bool { return w.ran }) // Stopping the others changed nothing, so it showed nothing.
 	ramp, shows, cost := returnLags*s.lag, p.lag+2*p.shows.span(), p.age
 	for _, w := range p.suspects {
 		w.endProbe()

@@ -29,6 +29,8 @@ type cell struct {
 	version string
 	// gone is how many of home's 200 requests in a step have gone elsewhere.
 	gone int
+	// closed says that the plans have no hosts, so that no request wins them.
+	closed bool
 	// share is how much of its wantedRate each plan had in the last step.
 	share map[string]float64
 
@@ -66,7 +68,9 @@ func (c *cell) step() {
 	for _, plan := range plans {
 		const wanted = wantedRate / 4
 		attempts := uint64(c.share[plan]*wanted + c.random.Float64()*0.999)
-		s.Endpoints[0].Plans = append(s.Endpoints[0].Plans, &pb.PlanCount{Plan: plan, Version: c.version, Attempts: attempts, Throttled: wanted - attempts})
+		if !c.closed {
+			s.Endpoints[0].Plans = append(s.Endpoints[0].Plans, &pb.PlanCount{Plan: plan, Version: c.version, Attempts: attempts, Throttled: wanted - attempts})
+		}
 		c.share[plan] = min(c.scope.Limit(plan)/wantedRate, 1) // Decisions take a step to show.
 	}
 	c.now += cellStep

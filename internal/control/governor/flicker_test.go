@@ -71,6 +71,23 @@ func TestAWrongCutForMildTroubleIsOverIn45Seconds(t *testing.T) {
 	}
 }
 
+func TestAPlanThatDidNotRunIsNotCut(t *testing.T) {
+	t.Parallel()
+	for _, trouble := range passingTroubles {
+		for seed := range uint64(5) {
+			c, while := newBusyCell(t, seed, trouble)
+			c.closed = true
+			c.run(5 * second)
+			while(func() bool { return c.share["deep"] > 0.5 }) // By chance, it keeps step with the probes.
+			for range 30 * second / cellStep {
+				if c.step(); c.cutOf("deep").GetState() == "resting" {
+					t.Fatalf("%q, seed %d: %v", trouble, seed, c.cutOf("deep"))
+				}
+			}
+		}
+	}
+}
+
 func TestTroubleThatFlickersSeldomCutsACellForAMinute(t *testing.T) {
 	slowtest.Sweep(t)
 	t.Parallel()

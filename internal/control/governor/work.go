@@ -30,8 +30,8 @@ type work struct {
 	load     float64
 	// mild says that the trouble neither failed baseline nor doubled its time. Chance can do that much, and a relapse costs little.
 	mild bool
-	// rose says that the plan had just grown when its latest probe began.
-	rose bool
+	// ran and rose say that, when its latest probe began, the plan had run since just before the trouble, and had just grown.
+	ran, rose bool
 }
 
 func (w *work) observe(elapsed time.Duration, seconds float64, lag time.Duration) {
