@@ -79,7 +79,7 @@ func (e *endpoint) observe(step Step, lag time.Duration) [2]sample {
 		load, busy = sample{count: all, seconds: cmp.Or(step.ClientSeconds, seconds)}, step.Busy
 	}
 	e.age, e.times, e.latest = e.age+elapsed, times, e.latest.then(times, latestMemory)
-	e.response.queue, e.response.cellsAgree = queueAt(busy), e.unhandled < cellsFirst
+	e.response.queue, e.response.cellsAgree = queueAt(busy), e.unhandled < cellsFirst && busy < secondedBusy
 	e.response.observe(elapsed, times, load, e.step.GetPlans(), all)
 	return [...]sample{times, shareSample(failed, times.count+failed, seconds)}
 }

@@ -155,8 +155,9 @@ const (
 	// It then keeps to what would add harmlessBy, but to no less than leastShare of its first allowance.
 	harmsBy, harmsSigmas, stillHarmsSigmas, harmlessBy = 0.05, 2.25, 1, 0.015
 	// Cells that see trouble too count for secondedSigmas, since they do so in only one healthy start of 40.
+	// Past secondedBusy, latency clumps far more than their firstClumping. They then do so in up to half, and count for nothing.
 	// A verdict lasts firstRest at most. Their agreement, and each repeat, doubles that termDoublings times.
-	secondedSigmas, termDoublings = 1, 2
+	secondedSigmas, secondedBusy, termDoublings = 1, 0.7, 2
 	// Giving up the growth tests that verdict, which takes harmStands.
 	harmStands = 5 * time.Second
 	// An allowance grows until it is allowanceRoom times the plan's attempts, so that their noise meets no toll.
