@@ -106,7 +106,7 @@ func (t *Tail) measure(now mono.Time, elapsed time.Duration) {
 	}
 	t.Known = min(t.Known+min(elapsed, length).Seconds()/(firstWindows*length.Seconds()), 1)
 	newest := t.Present
-	newest.P99 = window.Quantile(0.99 - spareSlow/window.Count())
+	newest.P99 = cautiousP99(&window, t.idle())
 	t.floor = t.presentFloor()
 	if whole && (len(t.past) == 0 || now.Sub(t.past[len(t.past)-1].ended) >= pastEvery) {
 		t.past = append(t.past, pastWindow{newest, now, t.floor, t.idle()})
@@ -125,6 +125,13 @@ func (t *Tail) measure(now mono.Time, elapsed time.Duration) {
 		P99: min(scale(calm.P99, math.Pow(fall, fallPower)), latest.P99),
 	}
 	t.paceMargin, t.quickest = choose.PaceMargin(window.Quantile), window.Quantile(quickestShare)
+}
+
+// cautiousP99 is a window's p99 as it would be if its later part had been quick. The promise's windows reach
+// ahead of a reply, so a fall in load can put one over the limit after it has left. Only hosts with a queue can get much quicker.
+func cautiousP99(window *meter.Sketch, idle float64) time.Duration {
+	q, queue := 0.99-spareSlow/window.Count(), min(max(1/idle-1, 1), mostQueue)
+	return max(window.Quantile(q-0.01*(queue-1)), scale(window.Quantile(q), 1-mostUnseen))
 }
 
 // widen merges batches back from now until they make a whole window, and drops the rest.
