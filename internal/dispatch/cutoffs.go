@@ -14,6 +14,8 @@ import (
 const (
 	// A cell's windows have at least cellWindow requests, as those in which a zone is judged do.
 	cellWindow = 1000
+	// mostQueue trades harvest on busy hosts for how deep a sudden fall in load the promise survives: see journal/a-window-that-spans-a-fall.md.
+	mostQueue = 3
 	// An endpoint with no request for tailLasts is forgotten.
 	tailLasts = 2 * time.Minute
 )
@@ -27,12 +29,12 @@ type cellTail struct {
 	falls fallWatch
 	// cutoff is 0 until it is known. told is the one that clients last got.
 	cutoff, told time.Duration
-	// inherited is set while the cutoff is a predecessor's.
-	inherited bool
+	// inherited is a predecessor's cutoff, or 0. It is a bound until the cell's own windows are known, since the first may all be slow ones.
+	inherited time.Duration
 }
 
 func newCellTail(now mono.Time, cutoff time.Duration) *cellTail {
-	return &cellTail{times: tail.Tail{LeastWindow: cellWindow, Seen: now}, falls: fallWatch{openedAt: now}, cutoff: cutoff, inherited: cutoff > 0}
+	return &cellTail{times: tail.Tail{LeastWindow: cellWindow, MostQueue: mostQueue, Seen: now}, falls: fallWatch{openedAt: now}, cutoff: cutoff, inherited: cutoff}
 }
 
 // learn takes a step's reports, and baseline's use of the cell's busiest pool.
@@ -59,7 +61,17 @@ func (all tails) tell(now mono.Time) (cutoffs []*pb.CellCutoff) {
 	return cutoffs
 }
 
-// restore takes a predecessor's cutoffs, which stand until the cell's are measured again.
+// save returns the cutoffs that are known, without any passing fall.
+func (all tails) save() (cutoffs []*pb.CellCutoff) {
+	for _, name := range slices.Sorted(maps.Keys(all)) {
+		if t := all[name]; t.cutoff > 0 {
+			cutoffs = append(cutoffs, &pb.CellCutoff{Endpoint: name, SafeCutoffUs: t.cutoff.Microseconds()})
+		}
+	}
+	return cutoffs
+}
+
+// restore takes a predecessor's cutoffs.
 func (all tails) restore(now mono.Time, cutoffs []*pb.CellCutoff) {
 	for _, c := range cutoffs[:min(len(cutoffs), meter.MaxEndpoints)] {
 		all[c.Endpoint] = newCellTail(now, time.Duration(c.SafeCutoffUs)*time.Microsecond)
@@ -68,8 +80,11 @@ func (all tails) restore(now mono.Time, cutoffs []*pb.CellCutoff) {
 
 func (t *cellTail) learn(now mono.Time, r *pb.EndpointReport, busy float64) {
 	t.times.Learn(now, r, busy)
-	if t.inherited = t.inherited && t.times.Low.P99 == 0; !t.inherited {
+	switch {
+	case t.inherited <= 0 || t.times.Known == 1:
 		t.cutoff = t.times.InCell(busy)
+	case t.times.Low.P99 > 0:
+		t.cutoff = min(t.times.InCell(busy), t.inherited)
 	}
 	t.falls.learn(now, r, t.cutoff)
 }

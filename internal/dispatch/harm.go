@@ -96,7 +96,7 @@ func (c *Cell) govern(h *harm) {
 	terms.WantsSaved = c.now < h.asksUntil
 	if isNews(terms, h.terms) || c.now.Sub(h.sentAt) >= repeatTerms {
 		if !terms.WantsSaved {
-			terms.Saved = c.save(h, terms.Cutoffs)
+			terms.Saved = c.save(h)
 		}
 		c.announce(h, terms)
 	}

@@ -17,8 +17,8 @@ const (
 )
 
 // save returns what a successor should know, encoded.
-func (c *Cell) save(h *harm, cutoffs []*pb.CellCutoff) []byte {
-	saved, err := proto.Marshal(&pb.SavedCell{Name: c.cfg.Name, Scope: h.scope.Save(), Cutoffs: cutoffs})
+func (c *Cell) save(h *harm) []byte {
+	saved, err := proto.Marshal(&pb.SavedCell{Name: c.cfg.Name, Scope: h.scope.Save(), Cutoffs: h.tails.save()})
 	if err != nil || len(saved) > maxSaved {
 		return nil
 	}

@@ -40,6 +40,18 @@ func TestANewDispatcherTakesOverFromItsClientsAndStopsNoPlan(t *testing.T) {
 	}
 }
 
+func TestASlowSpellAfterATakeoverDoesNotLengthenTheCellsCutoff(t *testing.T) {
+	former := newRig(t).serve(15*time.Second, 40*ms, replica1, governor.Hosts{})
+	r, calm := newRig(t), former.Cutoffs[0].SafeCutoffUs
+	r.FromClient(r.time, r.client, &pb.FromClient{Report: &pb.ClientReport{Saved: former.Saved}})
+	if c := r.serve(4*time.Second, 60*ms, replica1, governor.Hosts{}).Cutoffs[0]; c.SafeCutoffUs > calm {
+		t.Errorf("after four slow seconds, %d µs has become %v", calm, c)
+	}
+	if c := r.serve(20*time.Second, 60*ms, replica1, governor.Hosts{}).Cutoffs[0]; c.SafeCutoffUs < calm*5/4 {
+		t.Errorf("the rise has lasted, but %d µs has become only %v", calm, c)
+	}
+}
+
 func TestADispatcherWhoseClientsWereAwayAsksThemAgain(t *testing.T) {
 	r := newRig(t)
 	r.serve(8*time.Second, 40*ms, replica1, governor.Hosts{})

@@ -78,3 +78,18 @@ func TestASlowdownThatOnceComesAndGoesWithGrowthCostsUnderAMinute(t *testing.T) 
 		s.within("the plans' share", s.run(10*second), 1, 1)
 	}
 }
+
+func TestCellsSupportNoVerdictWhereTheirHostsAreNearlyFull(t *testing.T) {
+	t.Parallel()
+	for busy, want := range map[float64]bool{0.6: true, 0.78: false} {
+		s := newStart(t, 1)
+		for range 4 * second / cellStep {
+			r := s.report("home", 200)
+			r.Troubled = r.Baseline
+			s.scope.Advance(Step{Busy: busy, Elapsed: cellStep, Covered: cellStep, Endpoints: []*pb.EndpointReport{r}})
+		}
+		if got := s.scope.endpoints[0].response.cellsAgree; got != want {
+			t.Errorf("on hosts that are %v busy, their trouble counts: %v", busy, got)
+		}
+	}
+}

@@ -27,6 +27,8 @@ import (
 type Tail struct {
 	// LeastWindow is the fewest requests of a whole window, if that is more than Samples.
 	LeastWindow float64
+	// Where hosts have a mean queue of n requests, n% of a window and not 1% count as over its p99, up to MostQueue.
+	MostQueue float64
 
 	open    tailBatch
 	batches []tailBatch  // the present window, oldest first
@@ -106,7 +108,7 @@ func (t *Tail) measure(now mono.Time, elapsed time.Duration) {
 	}
 	t.Known = min(t.Known+min(elapsed, length).Seconds()/(firstWindows*length.Seconds()), 1)
 	newest := t.Present
-	newest.P99 = cautiousP99(&window, t.idle())
+	newest.P99 = t.cautiousP99(&window)
 	t.floor = t.presentFloor()
 	if whole && (len(t.past) == 0 || now.Sub(t.past[len(t.past)-1].ended) >= pastEvery) {
 		t.past = append(t.past, pastWindow{newest, now, t.floor, t.idle()})
@@ -129,8 +131,8 @@ func (t *Tail) measure(now mono.Time, elapsed time.Duration) {
 
 // cautiousP99 is a window's p99 as it would be if its later part had been quick. The promise's windows reach
 // ahead of a reply, so a fall in load can put one over the limit after it has left. Only hosts with a queue can get much quicker.
-func cautiousP99(window *meter.Sketch, idle float64) time.Duration {
-	q, queue := 0.99-spareSlow/window.Count(), min(max(1/idle-1, 1), mostQueue)
+func (t *Tail) cautiousP99(window *meter.Sketch) time.Duration {
+	q, queue := 0.99-spareSlow/window.Count(), max(min(1/t.idle()-1, t.MostQueue), 1)
 	return max(window.Quantile(q-0.01*(queue-1)), scale(window.Quantile(q), 1-mostUnseen))
 }
 

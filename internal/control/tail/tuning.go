@@ -23,8 +23,6 @@ const (
 	firstTrust, firstWindows = 0.6, 4
 	// A window's p99 is taken as if it had spareSlow fewer slow requests, which matters in thin traffic.
 	spareSlow = 3
-	// Where hosts have a mean queue of n requests, it leaves n% over it and not 1%, up to mostQueue. See journal/a-window-that-spans-a-fall.md.
-	mostQueue = 3
 	// In heavy traffic all windows are alike, so the least is held to presentShare of the present one.
 	presentShare = 0.95
 	// A cell's windows differ more than the fleet's, so it is held to cellShare.
