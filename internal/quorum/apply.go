@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
@@ -29,8 +30,8 @@ type outcome struct {
 // applyLoop applies committed entries, which Raft releases only once they are in the local log.
 func (r *replica) applyLoop() error {
 	var unflushed int64
-	flushing := make(chan struct{}, 1)
-	defer func() { flushing <- struct{}{} }()
+	var flushing sync.WaitGroup
+	defer flushing.Wait()
 	for jobs := r.applies.take(r.ctx); jobs != nil; jobs = r.applies.take(r.ctx) {
 		for _, m := range jobs {
 			var outcomes []outcome
@@ -54,11 +55,8 @@ func (r *replica) applyLoop() error {
 			// Waiting for the one before bounds memory when the disk is slow.
 			if unflushed >= r.cfg.RetainBytes/2 || applied.Roster.GetVersion() != before.Roster.GetVersion() {
 				unflushed = 0
-				flushing <- struct{}{}
-				go func() {
-					r.flush(applied.Index)
-					<-flushing
-				}()
+				flushing.Wait()
+				flushing.Go(func() { r.flush(applied.Index) })
 			}
 		}
 	}
@@ -80,12 +78,10 @@ func (r *replica) noteFlushed(index uint64) { r.flushed.Store(max(index, r.flush
 func (f *folder) apply(entry *raftpb.Entry, outcomes *[]outcome) error {
 	return f.store.Apply(entry.GetIndex(), func(db pebble.Reader, batch *pebble.Batch) (*pb.QuorumApplied, error) {
 		at := &pb.QuorumApplied{Index: entry.GetIndex(), Term: entry.GetTerm(), Roster: f.store.Applied().Roster}
-		switch {
-		case entry.GetType() == raftpb.EntryConfChangeV2:
-			change, err := rosterChangeOf(entry)
-			if err != nil {
-				return nil, err
-			}
+		switch change, err := rosterChangeOf(entry); {
+		case err != nil:
+			return nil, err
+		case change != nil:
 			if change.BaseVersion == 0 || change.BaseVersion == at.Roster.GetVersion() {
 				at.Roster = changed(at.Roster, change, at.Index)
 			}
@@ -133,7 +129,11 @@ func rosterEntry(change *pb.QuorumRosterChange) (*raftpb.Entry, error) {
 	return &raftpb.Entry{Type: raftpb.EntryConfChangeV2.Enum(), Data: data}, err
 }
 
+// rosterChangeOf returns nil for an entry of another kind.
 func rosterChangeOf(entry *raftpb.Entry) (*pb.QuorumRosterChange, error) {
+	if entry.GetType() != raftpb.EntryConfChangeV2 {
+		return nil, nil
+	}
 	wrapper, change := new(raftpb.ConfChangeV2), new(pb.QuorumRosterChange)
 	if err := proto.Unmarshal(entry.Data, wrapper); err != nil {
 		return nil, err

@@ -32,8 +32,8 @@ type replica struct {
 	cluster uint64
 
 	tasks   chan func() // run by the loop
-	appends *queue[appendJob]
-	applies *queue[*raftpb.Message]
+	appends queue[appendJob]
+	applies queue[*raftpb.Message]
 	workers sync.WaitGroup
 
 	flushed  atomic.Uint64 // the database is durable up to here
@@ -141,8 +141,7 @@ func (r *replica) loop() (err error) {
 			r.tick()
 		case <-r.node.peers.news:
 			r.hear()
-		case o := <-r.node.orders:
-			r.node.carried = &o
+		case r.node.carried = <-r.node.orders:
 			return errReopen
 		case task := <-r.tasks:
 			task()
