@@ -67,12 +67,12 @@ func protocolMethods() (methods []string) {
 }
 
 // callOnce sends one message to a method, unary or streaming, and returns how it answers.
-func callOnce(ctx context.Context, as transport.Config, addr, method string, message any) codes.Code {
+func callOnce(ctx context.Context, as transport.Config, addr, method string, message any, opts ...grpc.CallOption) codes.Code {
 	conn := must(as.GRPCClient(addr))
 	defer conn.Close()
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	stream, err := conn.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method)
+	stream, err := conn.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method, opts...)
 	if err == nil {
 		_, _ = stream.SendMsg(message), stream.CloseSend() // RecvMsg has the reason for any failure
 		err = stream.RecvMsg(new(emptypb.Empty))
@@ -111,7 +111,8 @@ func TestWrongCallersChangeNothing(t *testing.T) {
 			}
 			want := []codes.Code{codes.PermissionDenied, codes.Unavailable, codes.Unavailable}
 			for i, as := range lacking(mayCall(method)...) {
-				if got := callOnce(t.Context(), as, pilot.Server, method, new(emptypb.Empty)); got != want[i] {
+				connects := grpc.WaitForReady(want[i] != codes.Unavailable) // A first handshake can time out on busy cores.
+				if got := callOnce(t.Context(), as, pilot.Server, method, new(emptypb.Empty), connects); got != want[i] {
 					t.Errorf("%s with certificates %q: %v, want %v", method, as.CertDir, got, want[i])
 				}
 			}
@@ -136,9 +137,13 @@ func TestWrongCallersChangeNothing(t *testing.T) {
 		recorder := issue(transport.Recorder)
 		forged := []byte(token)
 		forged[len(forged)-4] = map[bool]byte{true: 'B', false: 'A'}[forged[len(forged)-4] == 'A']
-		if _, body := post(recorder, string(forged)); !strings.Contains(body, `"recorded":0`) {
-			t.Errorf("an altered token: %s", body)
-		}
+		eventually(t, "a verdict on an altered token", func() bool {
+			code, body := post(recorder, string(forged))
+			if code != http.StatusServiceUnavailable && !strings.Contains(body, `"recorded":0`) {
+				t.Errorf("an altered token: %s", body)
+			}
+			return code != http.StatusServiceUnavailable
+		})
 		// It would be a duplicate had any of the above got through.
 		if _, body := post(recorder, token); !strings.Contains(body, `"recorded":1`) {
 			t.Errorf("the rightful record: %s", body)
@@ -175,7 +180,7 @@ func TestWrongCallersChangeNothing(t *testing.T) {
 			}
 		}
 		huge := bytes.Repeat([]byte(" "), 5<<20)
-		if got := callOnce(t.Context(), anybody, pilot.Server, pb.Admin_Change_FullMethodName, wrapperspb.Bytes(huge)); got != codes.ResourceExhausted {
+		if got := callOnce(t.Context(), anybody, pilot.Server, pb.Admin_Change_FullMethodName, wrapperspb.Bytes(huge), grpc.WaitForReady(true)); got != codes.ResourceExhausted {
 			t.Errorf("5 MiB over gRPC: %v", got)
 		}
 		for want, body := range map[int][]byte{http.StatusRequestEntityTooLarge: huge[:4<<20+1], http.StatusBadRequest: []byte(`{"outcomes":[[`)} {
