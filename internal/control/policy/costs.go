@@ -126,14 +126,8 @@ func (p *plan) stageWork(r *pb.Report) (work sizedWork, lost []float64) {
 				continue
 			}
 			lost[j] += w.LostSeconds
-			units, seconds := w.Units, w.Seconds
 			for _, s := range w.Sizes {
 				add(int(s.SizeClass), j, s.Units, s.Seconds)
-				units, seconds = units-s.Units, seconds-s.Seconds
-			}
-			// An older gate or relay gives no sizes. Its work is taken to be like the requests that finish.
-			if units > 1e-9*w.Units {
-				add(p.finishedClass, j, units, max(seconds, 0))
 			}
 		}
 	}

@@ -63,7 +63,10 @@ func TestTinyRequestsTeachNoCost(t *testing.T) {
 	for range 10 {
 		w.brain.learnCosts(0, step, &pb.Report{
 			Clients: &pb.ClientReport{Endings: []*pb.EndingCount{{Plan: "big", Reason: uint32(choose.Enhanced), Count: 100, Size: 0.1}}},
-			Pools:   []*pb.PoolReport{{Name: "spot", Gates: &pb.GateReport{Stages: []*pb.StageWork{{Plan: "big", Stage: "spot", Units: 0.1, Seconds: 0.8}}}}},
+			Pools: []*pb.PoolReport{{Name: "spot", Gates: &pb.GateReport{Stages: []*pb.StageWork{{
+				Plan: "big", Stage: "spot", Units: 0.1, Seconds: 0.8,
+				Sizes: []*pb.SizeWork{{SizeClass: uint32(choose.SizeClass(0.001)), Units: 0.1, Seconds: 0.8}},
+			}}}}},
 		})
 	}
 	w.within("the cost", w.status("big").Stages[0].LearnedMs, 7.9, 8.1)
