@@ -135,14 +135,7 @@ func (a *anchor) leave(mark string) error {
 	return raftlog.WriteFile(a.fs, mark, nil)
 }
 
-func (a *anchor) release() error {
-	if a.lock == nil {
-		return nil
-	}
-	lock := a.lock
-	a.lock = nil
-	return lock.Close()
-}
+func (a *anchor) release() error { return closeOnce(&a.lock) }
 
 // mountPoint returns the nearest one at or above dir, or "".
 func mountPoint(disk vfs.FS, dir string) string {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"math/rand/v2"
 	"sync/atomic"
@@ -221,14 +222,18 @@ func (f *folder) status(state pb.QuorumState) *pb.QuorumStatus {
 
 // close can lose nothing: the log is synced, and the database is rebuilt from it.
 func (f *folder) close() {
-	err := f.receipts.close()
-	if f.store != nil {
-		err = errors.Join(err, f.store.Close())
-	}
-	if f.log != nil {
-		err = errors.Join(err, f.log.Close())
-	}
-	if err != nil {
+	db, log := f.store, f.log // Late callers still read the fields.
+	if err := errors.Join(closeOnce(&f.receipts.file), closeOnce(&db), closeOnce(&log)); err != nil {
 		f.cfg.Logger.Debug("closing the folder", "error", err)
 	}
+}
+
+// closeOnce closes what is open, if anything, and leaves nil in its place.
+func closeOnce[T io.Closer](open *T) error {
+	var none T
+	if any(*open) == any(none) {
+		return nil
+	}
+	defer func() { *open = none }()
+	return (*open).Close()
 }

@@ -45,7 +45,7 @@ func (r *receipts) last() (index uint64, err error) {
 
 func (r *receipts) add(index uint64, durably bool) (err error) {
 	if r.count%receiptsPerFile == 0 {
-		if err := r.close(); err != nil {
+		if err := closeOnce(&r.file); err != nil {
 			return err
 		}
 		file, err := r.fs.Create(r.path, vfs.WriteCategoryUnspecified)
@@ -68,15 +68,6 @@ func (r *receipts) add(index uint64, durably bool) (err error) {
 	}
 	r.durable, r.unlisted = index, false
 	return err
-}
-
-func (r *receipts) close() error {
-	if r.file == nil {
-		return nil
-	}
-	file := r.file
-	r.file = nil
-	return file.Close()
 }
 
 func (f *folder) onlyVoter() bool { return voterCount(f.roster()) == 1 }

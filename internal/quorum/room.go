@@ -98,10 +98,9 @@ func (n *Node) emptyIfCovered(f *folder) error {
 		return nil
 	}
 	n.cfg.Logger.Warn("no room for a second copy of the database: dropping this one, all of which a majority holds, and rejoining")
-	if err := errors.Join(f.log.Close(), n.dropIdentity()); err != nil {
+	if err := errors.Join(closeOnce(&f.log), n.dropIdentity()); err != nil {
 		return err
 	}
-	f.log = nil
 	f.identity.Store(nil)
 	return f.openLog()
 }

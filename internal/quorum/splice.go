@@ -38,8 +38,7 @@ func (f *folder) splice(ctx context.Context, s *spare) error {
 	if f.store, err = store.OpenBeside(cfg, other, f.cfg.WrittenOnce); err != nil {
 		return err
 	}
-	err = errors.Join(f.replay(s.at.Index), f.store.Close())
-	if f.store = nil; err != nil {
+	if err := errors.Join(f.replay(s.at.Index), closeOnce(&f.store)); err != nil {
 		return err
 	}
 	return cfg.Splice(ctx, other, dir)

@@ -6,6 +6,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -47,9 +48,10 @@ type Config struct {
 
 // Store is safe for concurrent use, but nothing may overlap Close except reads.
 type Store struct {
-	cfg     Config
-	live    atomic.Pointer[database]
-	applied atomic.Pointer[pb.QuorumApplied]
+	cfg       Config
+	live      atomic.Pointer[database]
+	applied   atomic.Pointer[pb.QuorumApplied]
+	compacted atomic.Uint64 // calls of Compact that have ended
 
 	writing sync.Mutex // orders Apply and Install
 }
@@ -164,18 +166,23 @@ func (s *Store) Flush(ctx context.Context) error {
 
 // View calls read with a snapshot of the database, and ends read's context if the database must close.
 func (s *Store) View(ctx context.Context, read func(context.Context, pebble.Reader) error) error {
-	db := s.live.Load()
+	db, compacted := s.live.Load(), s.compacted.Load()
 	return db.use(ctx, func(ctx context.Context) error {
 		// This kind holds on to files. A plain one would have old values copied into new files, where they outlast it.
 		snapshot := db.DB.NewEventuallyFileOnlySnapshot([]pebble.KeyRange{{Start: []byte{0}, End: []byte{0xff}}})
-		defer snapshot.Close()
-		return read(ctx, snapshot)
+		err := cmp.Or(read(ctx, snapshot), snapshot.Close())
+		// Pebble deletes the files that a snapshot held only at its next flush, which on a full disk no write will cause.
+		if s.compacted.Load() != compacted {
+			_, _ = db.DB.AsyncFlush() // The guard reports a failure.
+		}
+		return err
 	})
 }
 
 // Compact rewrites the keys from start to end, which frees what was deleted there.
 func (s *Store) Compact(ctx context.Context, start, end []byte) error {
 	db := s.live.Load()
+	defer s.compacted.Add(1)
 	return db.use(ctx, func(ctx context.Context) error { return db.DB.Compact(ctx, start, end, false) })
 }
 

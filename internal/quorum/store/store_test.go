@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -272,4 +273,24 @@ func TestATransferThatOutlastsItsStoreLeavesTheNextOnesAlone(t *testing.T) {
 	if err := finishNew(); err != nil {
 		t.Error(err)
 	}
+}
+
+func TestTablesThatAViewHeldThroughACompactionGoWithNoFurtherWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fs := vfs.NewMem()
+		s := must(openTuned(fs, func(o *pebble.Options) { o.DisableAutomaticCompactions = true }))
+		defer s.Close()
+		must(0, errors.Join(grow(s), grow(s)))
+		held := must(s.live.Load().tables())
+		must(0, s.View(t.Context(), func(ctx context.Context, _ pebble.Reader) error {
+			defer synctest.Wait()
+			return s.Compact(ctx, []byte{0}, []byte{0xff})
+		}))
+		synctest.Wait()
+		for _, path := range held {
+			if _, err := fs.Stat(path); err == nil {
+				t.Errorf("%s still takes room", path)
+			}
+		}
+	})
 }

@@ -181,7 +181,7 @@ func (s service) Prune(ctx context.Context, request *ebbv1.PruneRequest) (*ebbv1
 	}
 	// A step may write, and nothing that a scan holds on to comes back before it ends.
 	if s.scans.Load() > 0 && s.cfg.measureDisk().full || s.disk.peerPinned.Load() {
-		return nil, s.unavailable(errors.New("a node is nearly full, and a backup, export or report is reading it: prune once that has ended"))
+		return nil, s.unavailable(errors.New("a node is nearly full, and a backup, export, report or tally is reading it: prune once that has ended"))
 	}
 	if request.ByPeriod {
 		spans, err := s.busySpans(ctx)

@@ -64,7 +64,10 @@ func (s service) repeat(ctx context.Context, what string, chore func(context.Con
 		if rest = usualRest; s.versions.someOld() || s.writable() != nil || s.group.Retired() != nil {
 			continue
 		}
-		switch asked, err := chore(ctx); {
+		s.scans.Add(1) // Like any reader, it holds on to the files that a prune replaces.
+		asked, err := chore(ctx)
+		s.scans.Add(-1)
+		switch {
 		case err == nil:
 			rest = asked
 		case ctx.Err() == nil && s.leadership().IsSelf && !errors.Is(err, errOvertaken) && !errors.Is(err, quorum.ErrNotReady):
