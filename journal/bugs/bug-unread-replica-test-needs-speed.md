@@ -7,3 +7,9 @@
 **Cause:** The test was wrong. Its plan never finishes, so it is rightly priced out and only explored. On two busy cores that left as few as 10 attempts a second.
 
 **Fix:** It allows a minute for each hundred. The 1,000 attempts, their payload and the bounds on memory and goroutines are the same.
+
+**That was not enough.** Four copies under `-race` on three cores failed 5 of their first 9 runs. Four still made too few attempts, and one broke the bound on memory.
+In a profiled run, 1,000 attempts took 248,000 requests and the heap grew by 49 MB. Over half of the heap was in the store of the test's own server, which keeps a notice of each request.
+
+**Second fix:** The client is scripted to attempt every plan, so nothing depends on prices and nothing reaches the ledger. The attempts, payload and bounds are the same, and now come within seconds. The background load is gone.
+Six copies on three cores passed 24 runs of 24, and the heap grew by at most 6 MB. A client that is patched to keep its sent frames fails, with 260 MB.
