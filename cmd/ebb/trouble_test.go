@@ -78,11 +78,11 @@ func TestAModelThatAnswers404ReadsAsThat(t *testing.T) {
 	if got := front.Stats().Failures; len(got) != 1 || got[0].Cause != "error" {
 		t.Errorf("the client counted %+v", got)
 	}
-	_, page := fetch(http.DefaultClient, http.MethodGet, pilot.HTTP+"/metrics", nil)
 	for _, line := range []string{"ebb_dispatcher_cells 1\n", "ebb_dispatcher_clients 1\n", `ebb_dispatcher_verdicts_total{verdict="no_host"} `, `ebb_plan_failing_ratio{plan="better"} `} {
-		if !strings.Contains(page, line) || strings.Contains(page, line+"0\n") {
-			t.Errorf("the metrics lack %q, or give it as 0", line)
-		}
+		eventually(t, "the metrics to give "+line, func() bool {
+			_, page := fetch(http.DefaultClient, http.MethodGet, pilot.HTTP+"/metrics", nil)
+			return strings.Contains(page, line) && !strings.Contains(page, line+"0\n")
+		})
 	}
 
 	mended.Store(true)
