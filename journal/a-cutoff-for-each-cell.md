@@ -30,3 +30,11 @@ The last row leaves sudden falls to the dispatcher's own watch.
 
 The first row's builds also differ by other changes, and the second row's by this one alone. Any cost is within the noise.
 Three of the schedules are kept as `bench/scenarios/random-11110*.yaml`.
+
+## After a takeover
+
+In `random-12210151.yaml`, a calm zone's replies were held for 42 ms, against 32 a few seconds before. Its relay had been killed. The new dispatcher kept the old cutoff for only 200 requests, and its own first window was a slow one.
+The old cutoff is now a bound for four windows. It is saved without any passing fall, which would otherwise last as long.
+
+That schedule now holds in one pair, and so does 12210024, which restarts relays in turn. 12210138 had already ceased to fail.
+The cost is that a cell's cutoff cannot rise for about 20 s after it moves. Handing over the calmest window itself would avoid that, but needs a new field, and was not built.

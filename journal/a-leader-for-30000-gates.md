@@ -48,3 +48,13 @@ Changes still go to every relay. Sending a relay only its clients' cells would s
 ## After the last fix to shares
 
 Three more runs with 150 services kept every lease and the cap; [sizing](../docs/sizing.md#a-large-control-plane) has them. Only the first had idle cores, and only it met the aim of 100 ms for a renewal's p99. The three runs before the fix had 76 to 86 ms at rest.
+
+## At the limits
+
+These are runs of `ebb lab swarm` on a shared 32-core VM.
+
+| Limit | Options | Until all had reconnected |
+|---|---|---|
+| 16,000 peers of one real relay | `--clients 15700 --gates 300 --relays 2 --steps relay-kill` | 1.2 s |
+| 50,000 gates and 256 relays | `--stand-ins --gates 50000 --clients 20000 --relays 256` | 3.0 s |
+| 256 caps, in 255 services | `--stand-ins --gates 10000 --clients 33000 --relays 22 --services 255` | 0.8 s |
