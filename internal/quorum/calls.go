@@ -43,6 +43,27 @@ func (n *Node) leader() (*replica, error) {
 	return r, err
 }
 
+// lead repeats step on the leader's loop until it is done or fails.
+func (n *Node) lead(ctx context.Context, step func(*replica) (done bool, err error)) error {
+	r, err := n.leader()
+	if err != nil {
+		return err
+	}
+	for {
+		done, err := call(ctx, r, ErrNotLeader, func(finish func(bool, error)) {
+			if r.leading.IsSelf && r.office != nil {
+				finish(step(r))
+			} else {
+				finish(false, ErrNotLeader)
+			}
+		})
+		if done || err != nil {
+			return err
+		}
+		n.sleep(ctx, 1)
+	}
+}
+
 // Propose returns Apply's result once a majority has synced data and this node,
 // the leader, has applied it. Concurrent calls share syncs. After ErrNotLeader or
 // ErrTooLarge the proposal will never take effect; after any other error it may.
@@ -72,23 +93,14 @@ func (r *replica) reserve(ctx context.Context, cost int64) error {
 	if err := ctx.Err(); err != nil || r.room.TryAcquire(cost) {
 		return err
 	}
-	ctx, cancel := r.within(ctx)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	defer context.AfterFunc(r.ctx, cancel)()
 	err := r.room.Acquire(ctx, cost)
 	if r.ctx.Err() != nil {
 		return r.ended(ErrNotLeader)
 	}
 	return err
-}
-
-// within returns a context that also ends with the session.
-func (r *replica) within(ctx context.Context) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancel(ctx)
-	stop := context.AfterFunc(r.ctx, cancel)
-	return ctx, func() {
-		stop()
-		cancel()
-	}
 }
 
 // ConfirmLeader returns the term once a majority has confirmed, after the call

@@ -37,7 +37,7 @@ type peers struct {
 	news    wait.Signal                     // raised when answers changes
 	own     atomic.Pointer[pb.QuorumStatus] // this node's, as last published
 	group   atomic.Pointer[identity.Group]  // see Node.ID
-	running sync.WaitGroup
+	running *sync.WaitGroup                 // the node's
 
 	mu      sync.Mutex
 	links   map[string]*link
@@ -48,13 +48,13 @@ type link struct {
 	addr   string
 	outbox chan letter
 	stop   context.CancelFunc
-	// answering ends when the peer falls silent, and is then nil. It is guarded by peers.mu.
-	answering context.Context
+	// answering is closed when the peer falls silent, and is then nil. It is guarded by peers.mu.
+	answering <-chan struct{}
 	trip      atomic.Int64 // a slow round trip of late, as a time.Duration
 }
 
-func newPeers(ctx context.Context, cfg *Config) *peers {
-	p := &peers{ctx: ctx, cfg: cfg, news: wait.NewSignal(), links: map[string]*link{}, answers: statuses{}}
+func newPeers(ctx context.Context, cfg *Config, running *sync.WaitGroup) *peers {
+	p := &peers{ctx: ctx, cfg: cfg, running: running, news: wait.NewSignal(), links: map[string]*link{}, answers: statuses{}}
 	p.group.Store(&cfg.ID)
 	return p
 }
@@ -75,9 +75,6 @@ func (p *peers) trips() (trips []time.Duration) {
 	return trips
 }
 
-// wait returns once the context has ended and every connection is closed.
-func (p *peers) wait() { p.running.Wait() }
-
 // keep links to addrs and to no others.
 func (p *peers) keep(addrs []string) {
 	p.mu.Lock()
@@ -85,7 +82,7 @@ func (p *peers) keep(addrs []string) {
 	for addr, l := range p.links {
 		if !slices.Contains(addrs, addr) {
 			l.stop()
-			p.forgetLocked(l)
+			p.recordLocked(l, nil, nil)
 			delete(p.links, addr)
 		}
 	}
@@ -128,35 +125,29 @@ func (p *peers) dial(ctx context.Context, addr string) (pb.QuorumClient, error) 
 	p.running.Go(func() {
 		select {
 		case <-ctx.Done():
-		case <-answering.Done():
+		case <-answering:
 		}
 		_ = conn.Close()
 	})
 	return pb.NewQuorumClient(conn), nil
 }
 
-func (p *peers) record(answering context.Context, l *link, status *pb.QuorumStatus) {
+// record notes a peer's answer. Both status and answering are nil once it is silent.
+func (p *peers) record(l *link, status *pb.QuorumStatus, answering <-chan struct{}) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.links[l.addr] == l {
-		l.answering, p.answers = answering, maps.Clone(p.answers)
-		p.answers[l.addr] = status
-		p.news.Raise()
+	p.recordLocked(l, status, answering)
+}
+
+func (p *peers) recordLocked(l *link, status *pb.QuorumStatus, answering <-chan struct{}) {
+	if p.links[l.addr] != l || p.answers[l.addr] == status {
+		return
 	}
-}
-
-func (p *peers) forget(l *link) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.forgetLocked(l)
-}
-
-func (p *peers) forgetLocked(l *link) {
-	if p.links[l.addr] == l && l.answering != nil {
-		l.answering, p.answers = nil, maps.Clone(p.answers)
+	l.answering, p.answers = answering, maps.Clone(p.answers)
+	if p.answers[l.addr] = status; status == nil {
 		delete(p.answers, l.addr)
-		p.news.Raise()
 	}
+	p.news.Raise()
 }
 
 // maintain dials afresh after any failure, so that neither gRPC's backoff nor
@@ -167,7 +158,7 @@ func (p *peers) maintain(ctx context.Context, l *link) {
 		if p.heard()[l.addr] != nil && ctx.Err() == nil {
 			p.cfg.Logger.Info("lost a peer", "addr", l.addr, "error", err)
 		}
-		p.forget(l)
+		p.record(l, nil, nil)
 		for len(l.outbox) > 0 {
 			<-l.outbox
 		}
@@ -186,7 +177,7 @@ func (p *peers) connect(ctx context.Context, l *link) error {
 	tasks.Go(func() error {
 		for {
 			asked := time.Now()
-			status, err := probe(ctx, conn, &pb.QuorumRequest{Group: p.cfg.Group})
+			status, err := exchange(ctx, conn, probeTimeout, pb.QuorumClient.Probe, &pb.QuorumRequest{Group: p.cfg.Group})
 			if err != nil {
 				return err
 			}
@@ -196,7 +187,7 @@ func (p *peers) connect(ctx context.Context, l *link) error {
 			}
 			trip := slowTrip(time.Duration(l.trip.Load()), time.Since(asked), p.cfg.tick)
 			l.trip.Store(int64(trip))
-			p.record(ctx, l, status)
+			p.record(l, status, ctx.Done())
 			pause := idleTicks * p.cfg.tick
 			if p.own.Load().GetLeader() == "" || status.Leader == "" || status.State == pb.QuorumState_QUORUM_STATE_LEARNER {
 				pause = eagerTicks * p.cfg.tick
@@ -209,16 +200,19 @@ func (p *peers) connect(ctx context.Context, l *link) error {
 	return tasks.Wait()
 }
 
-// probe closes conn if the peer is silent.
-func probe(ctx context.Context, conn *grpc.ClientConn, request *pb.QuorumRequest) (*pb.QuorumStatus, error) {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+// method is one of the client's unary calls.
+type method[Q, R any] func(pb.QuorumClient, context.Context, *Q, ...grpc.CallOption) (*R, error)
+
+// exchange makes a call, and closes conn if the peer is silent.
+func exchange[Q, R any](ctx context.Context, conn *grpc.ClientConn, timeout time.Duration, m method[Q, R], request *Q) (*R, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	defer closeWith(ctx, conn)()
-	status, err := pb.NewQuorumClient(conn).Probe(ctx, request)
+	reply, err := m(pb.NewQuorumClient(conn), ctx, request)
 	if err != nil && ctx.Err() != nil {
 		err = fmt.Errorf("no answer: %w", ctx.Err())
 	}
-	return status, err
+	return reply, err
 }
 
 // closeWith closes conn when ctx ends. After a failed write, gRPC ignores a call's

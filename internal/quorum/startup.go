@@ -17,7 +17,7 @@ func (n *Node) startUp(ctx context.Context, f *folder) error {
 	for {
 		if o := n.carried; o != nil {
 			n.carried = nil
-			if err := n.obey(f, *o); err != nil {
+			if err := o(f); err != nil && !errors.Is(err, errRefused) {
 				return err
 			}
 		}
@@ -45,8 +45,7 @@ func (n *Node) startUp(ctx context.Context, f *folder) error {
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case <-n.peers.news:
-		case o := <-n.orders:
-			n.carried = &o
+		case n.carried = <-n.orders:
 		}
 	}
 }
@@ -143,14 +142,11 @@ func (n *Node) assess(f *folder, heard statuses) (status *pb.QuorumStatus, ready
 	}
 	if n.floor == nil {
 		found := heard.survey(n.cfg.Addr, status.Cluster, roster)
-		if !found.enough && !n.cfg.withoutRule {
+		if !found.enough {
 			status.Awaits, status.Detail = found.awaits, "cannot rule out a stale disk until it hears from more nodes"
 			return status, false
 		}
 		n.floor = &found.floor
-		if n.cfg.withoutRule {
-			n.floor = new(floor)
-		}
 	}
 	return status, true
 }

@@ -64,16 +64,11 @@ func (s *Store) withCopy(ctx context.Context, use func(dir string) error) (err e
 
 // Link puts the live database's files in dir as well, without reading them. No Store may be open.
 func (c Config) Link(dir string) error {
-	live, _, err := c.list()
+	live, err := c.liveDir()
 	if err != nil {
 		return err
 	}
-	from := c.FS.PathJoin(c.Dir, live)
-	names, err := c.FS.List(from)
-	err = errors.Join(err, c.FS.MkdirAll(dir, 0o700))
-	for _, name := range names {
-		err = errors.Join(err, vfs.LinkOrCopy(c.FS, c.FS.PathJoin(from, name), c.FS.PathJoin(dir, name)))
-	}
+	_, err = vfs.Clone(c.FS, c.FS, live, dir, vfs.CloneTryLink)
 	return err
 }
 
@@ -149,20 +144,14 @@ func readChunks(fs vfs.FS, path string, visit func([]byte) error) error {
 		return err
 	}
 	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return err
-	}
-	for left := info.Size(); ; {
-		data := make([]byte, min(left, chunkSize))
-		if _, err := io.ReadFull(file, data); err != nil {
+	for offset := int64(0); ; offset += chunkSize {
+		data := make([]byte, chunkSize)
+		n, err := file.ReadAt(data, offset)
+		if err != nil && !errors.Is(err, io.EOF) {
 			return fmt.Errorf("%w: %w", ErrDamaged, err)
 		}
-		if err := visit(data); err != nil {
+		if err := visit(data[:n]); err != nil || n < chunkSize {
 			return err
-		}
-		if left -= int64(len(data)); left == 0 {
-			return nil
 		}
 	}
 }
