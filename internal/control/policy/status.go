@@ -118,7 +118,7 @@ func (b *Brain) planStatus(i int, recent *recentEndings) *pb.PlanStatus {
 		Troubles: b.traffic.troubles.of(p.Name, recent.requests),
 	}
 	for reason := range choose.Reasons {
-		if reason.Attempted() {
+		if reason.Attempted() || reason == choose.StoreBusy {
 			s.Attempted += recent.share(p.Name, reason)
 		}
 	}

@@ -138,3 +138,16 @@ func TestStatusGivesTheTimeStolenFromReservedHosts(t *testing.T) {
 	w.run(40 * second)
 	w.within("the loss in the status", w.brain.Status(w.now).Stolen, 0.034, 0.036)
 }
+
+func TestAPlanThatFindsNoRoomCountsAsAttempted(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, noLevers)
+	w.run(second)
+	b := w.brain
+	for _, reason := range []choose.Reason{choose.Refused, choose.Capped, choose.StoreBusy} {
+		recent := &recentEndings{requests: 100, plans: map[ending]float64{{plan: b.plans[0].Name, reason: reason}: 25}}
+		if got := b.planStatus(0, recent).Attempted; got != 0.25 {
+			t.Errorf("a quarter of the requests ended as %v, and %v attempted the plan", reason, got)
+		}
+	}
+}
