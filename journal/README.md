@@ -10,6 +10,7 @@ One file for each design decision: the problem, what was tried, and what failed.
 - [Fewer wrong convictions, and cheaper ones](wrong-convictions.md)
 - [Three gains in the cutoff](cutoff-gains.md)
 - [A cutoff for each cell](a-cutoff-for-each-cell.md)
+- [A window that spans a fall in load](a-window-that-spans-a-fall.md)
 - [Timeouts on an overloaded shard](timeouts-on-an-overloaded-shard.md)
 - [The last windows of a zone that dies](latency-of-a-zone-that-dies.md)
 - [One limiter, and which restraints are needed](one-limiter.md)

@@ -68,3 +68,25 @@ Each is two simulated pairs at 300 hosts. Those marked * are from before the las
 On real processes (`go run -C bench ./governor/twoservices -ebb EBB -trouble T`), one service kept 1.00, 0.95 and 1.00 of its coverage while another was slow, failing or squeezed. On crowded cores it kept 0.91* while that failed.
 
 `internal/control/policy` had 6,011 lines in 0.3, without tests. What it has lost since is not a saving: the market (about 580 lines) only moved, and the governor's own package has about 2,200.
+
+## On nearly full hosts
+
+The harvest of `moving-tail` fell from 0.539 to 0.421, and that of `gray-failures` from 0.613 to 0.580. We first blamed the cells' cutoffs of a261a84, but the fall came before them.
+
+| `ebb lab sim NAME --no-more-pairs` | `moving-tail` | `gray-failures` | The same, `--seed 40 --pairs 8` |
+|---|---|---|---|
+| 78e7b0c | 0.539 | 0.613 | 0.585 |
+| 79791f1, before this entry's rules | 0.528 | 0.589 | |
+| 9f0a224, with them, and just before a261a84 | 0.421 | 0.580 | |
+| c1910e6 | 0.445 | 0.586 | 0.594 |
+| 9a7a0df, with this fix and [a shorter cutoff](a-window-that-spans-a-fall.md) | 0.523 | 0.621 | 0.592 |
+
+**`gray-failures` never fell.** New seeds show no change, so its 0.621 is luck too.
+
+**`moving-tail` lost most of one pair to a wrong verdict.** It starts at a load of 1.18. The leader had 1.8 deviations of evidence, and the cell's trouble added one more and made the term 80 s.
+That support assumed that a cell sees trouble in one healthy start of 40. At this load it probed in 22 of 40 (`--seed 500 --duration 40 --pairs 40`), and three of those were convicted.
+A cell's trouble now counts for nothing on hosts that are over 70% busy. None of those three is convicted, and nor is the scenario's own pair. Real harm on such hosts needs the evidence that it did before this entry.
+
+Teaching cells the noise of busy hosts would also spare the probes, of about 2 s each. It would make them slower to see real harm, and was not tried.
+
+`full-size-day --hosts 300` still shows another long cut. In one of its three pairs at 9a7a0df, a squeezed host eased in two probes running, and zone c was held back from 29 s to the end. No pair had that at c1910e6, and harvest with latency ignored is 0.533 against 0.605. Whether the plans were to blame was not traced.

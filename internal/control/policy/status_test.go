@@ -141,7 +141,7 @@ func TestStatusGivesTheTimeStolenFromReservedHosts(t *testing.T) {
 
 func TestAPlanThatFindsNoRoomCountsAsAttempted(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, noLevers)
+	w := newWorld(t, twoLevers)
 	w.run(second)
 	b := w.brain
 	for _, reason := range []choose.Reason{choose.Refused, choose.Capped, choose.StoreBusy} {
