@@ -1,0 +1,47 @@
+package config
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
+
+func numbered(format string, count int) string {
+	entries := make([]string, count)
+	for i := range entries {
+		entries[i] = fmt.Sprintf(format, i)
+	}
+	return strings.Join(entries, ", ")
+}
+
+// The limits are those in docs/configuration.md.
+func TestListsAreTakenUpToTheirLimits(t *testing.T) {
+	const (
+		pool = "pools: {p: {kind: reserved}}\n"
+		plan = "plans: {a: {uses: {p: 1ms}}}\n"
+	)
+	outcomes := "measure: {outcomes: {" + numbered("n%d: {missing: zero}", 9) + "}}\n"
+	for name, c := range map[string]struct {
+		file, entry string
+		limit       int
+	}{
+		"plans":      {pool + "plans: {LIST}", "n%d: {uses: {p: 1ms}}", 16},
+		"pools":      {"pools: {LIST}\nplans: {a: {uses: {n0: 1ms}}}", "n%d: {kind: reserved}", 16},
+		"caps":       {pool + plan + "caps: {LIST}", "n%d: 1/s", 8},
+		"stages":     {pool + "plans: {a: {stages: [LIST]}}", "{name: n%d, pool: p, cost: 1ms}", 8},
+		"endpoints":  {pool + plan + "endpoints: {LIST}", "n%d: {}", 64},
+		"segments":   {pool + plan + "segments: {LIST}", "n%d: {}", 128},
+		"guardrails": {pool + outcomes + "plans: {a: {uses: {p: 1ms}, guardrails: {LIST}}}", "n%d: {tolerated_loss: 1}", 8},
+	} {
+		parse := func(count int) error {
+			_, err := Parse([]byte(strings.Replace(c.file, "LIST", numbered(c.entry, count), 1)))
+			return err
+		}
+		if err := parse(c.limit); err != nil {
+			t.Errorf("%d %s: %v", c.limit, name, err)
+		}
+		if err := parse(c.limit + 1); err == nil || !strings.Contains(err.Error(), fmt.Sprint("the limit is ", c.limit)) {
+			t.Errorf("%d %s: %v", c.limit+1, name, err)
+		}
+	}
+}
