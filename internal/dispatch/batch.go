@@ -10,7 +10,7 @@ import (
 
 // batching is how a host's model server gathers calls. It is zero for a host that runs each job by itself, as it comes.
 type batching struct {
-	size         int
+	size, slots  int
 	fixed, delay time.Duration
 	// last is the latest batch that the host was sent.
 	last batch
@@ -26,7 +26,7 @@ type batch struct {
 }
 
 func (b *batching) hear(m *pb.Batching) {
-	b.size, b.fixed, b.delay = int(m.GetSize()), window(m.GetFixedNs()), window(m.GetDelayNs())
+	b.size, b.slots, b.fixed, b.delay = int(m.GetSize()), int(m.GetSlots()), window(m.GetFixedNs()), window(m.GetDelayNs())
 	if b.size == 0 {
 		b.last = batch{}
 	}
@@ -65,7 +65,11 @@ func (h *Host) enterBatch(now mono.Time, j *job) {
 }
 
 // offerBatch is offer for a host that batches. A part joins a batch only if that makes none of its jobs late.
+// With no free slot it would miss the batch that it was meant for, so it waits here for an answer.
 func (h *Host) offerBatch(now mono.Time, p *part) (takes time.Duration, readyAt mono.Time) {
+	if slots := h.batching.slots; slots > 0 && len(h.jobs) >= slots {
+		return 0, Never
+	}
 	b := h.with(now, p)
 	takes = b.ends.Sub(now) + h.trip
 	if b.jobs == 1 && now.Add(takes) > b.finishBy {

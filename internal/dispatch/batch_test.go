@@ -60,3 +60,20 @@ func TestClientsAreToldWhichPoolsBatch(t *testing.T) {
 		t.Errorf("with the replica gone, the client was told %v", r.told)
 	}
 }
+
+func TestAJobWaitsAtTheDispatcherForAFreeSlot(t *testing.T) {
+	r, g := batchingRig(t)
+	cramped := &pb.Batching{Size: 4, Slots: 4, FixedNs: int64(4 * ms), DelayNs: int64(10 * ms)}
+	r.say(replica1, &pb.FromGate{Batching: cramped})
+	for id := range uint64(6) {
+		r.sendBegun(id+1, 100*ms)
+	}
+	if r.wait(8 * ms); len(g.jobs) != 4 {
+		t.Fatalf("a replica with 4 slots has %d jobs", len(g.jobs))
+	}
+	first := answer("")
+	first.Batching = cramped
+	if r.report(first, replica1); len(g.jobs) != 4 {
+		t.Errorf("it has %d jobs after an answer", len(g.jobs))
+	}
+}

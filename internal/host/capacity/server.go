@@ -224,10 +224,11 @@ func (s *Server) Splits(now mono.Time) bool {
 	return s.holds() && s.slots-len(s.calls) < s.shape.size && !slices.ContainsFunc(s.batches, idle) && len(s.in(nil)) == 0
 }
 
-// holds reports whether the slots are too few for a batch to wait in the server, and it costs less to fill one late than to run it in two.
-func (s *Server) holds() bool {
-	return s.slots < (s.Workers()+1)*s.shape.size && s.shape.delay < s.shape.fixed
-}
+// cramped reports whether the slots are too few for a whole batch to wait in the server.
+func (s *Server) cramped() bool { return s.slots < (s.Workers()+1)*s.shape.size }
+
+// holds reports whether the next batch should wait at the gate, since it costs less to fill one late than to run it in two.
+func (s *Server) holds() bool { return s.cramped() && s.shape.delay < s.shape.fixed }
 
 // Alone is how long a call should take in a batch of its own.
 func (s *Server) Alone(now mono.Time, c *Call) time.Duration {
@@ -246,6 +247,9 @@ func (s *Server) Batching(now mono.Time) *pb.Batching {
 	m := &pb.Batching{Size: uint32(min(size, s.slots))}
 	if !s.inDoubt(now) {
 		m.FixedNs, m.DelayNs = int64(s.shape.fixed), int64(s.shape.delay)
+	}
+	if s.cramped() && s.shape.delay > s.shape.fixed { // A call that waited for a slot would then wait out the delay too.
+		m.Slots = uint32(s.slots)
 	}
 	return m
 }

@@ -166,3 +166,16 @@ func TestCostsThatKeepAllWorkAwayAreDoubtedAndThenCorrectedByOneCall(t *testing.
 		t.Errorf("after a quick call, one is expected to take %v", b.Alone(b.now, c))
 	}
 }
+
+func TestDispatchersAreToldOfSlotsOnlyIfTheyAreFewAndTheServerWaitsLong(t *testing.T) {
+	patient, hasty := build{1, 4, 4 * ms, 10 * ms}, build{1, 4, 10 * ms, ms}
+	for _, c := range []struct {
+		build
+		slots, want int
+	}{{patient, 4, 4}, {patient, 16, 0}, {hasty, 4, 0}} {
+		b := newBench(c.build, c.slots, 1)
+		if b.serve(500); !b.Known() || int(b.Batching(b.now).Slots) != c.want {
+			t.Errorf("%+v was taken for %+v", c, b.shape)
+		}
+	}
+}

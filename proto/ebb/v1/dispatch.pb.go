@@ -1989,7 +1989,9 @@ type Batching struct {
 	// What a batch takes, however little is in it.
 	FixedNs int64 `protobuf:"varint,2,opt,name=fixed_ns,json=fixedNs,proto3" json:"fixed_ns,omitempty"`
 	// How long the server waits for a batch to fill.
-	DelayNs       int64 `protobuf:"varint,3,opt,name=delay_ns,json=delayNs,proto3" json:"delay_ns,omitempty"`
+	DelayNs int64 `protobuf:"varint,3,opt,name=delay_ns,json=delayNs,proto3" json:"delay_ns,omitempty"`
+	// The most jobs that the gate should have at once. Zero is no limit.
+	Slots         uint32 `protobuf:"varint,4,opt,name=slots,proto3" json:"slots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2041,6 +2043,13 @@ func (x *Batching) GetFixedNs() int64 {
 func (x *Batching) GetDelayNs() int64 {
 	if x != nil {
 		return x.DelayNs
+	}
+	return 0
+}
+
+func (x *Batching) GetSlots() uint32 {
+	if x != nil {
+		return x.Slots
 	}
 	return 0
 }
@@ -2296,11 +2305,12 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\aversion\x18\x14 \x01(\tR\aversion\x12\x16\n" +
 	"\x06stolen\x18\x1e \x01(\x02R\x06stolen\x12\x1a\n" +
 	"\bsqueezed\x18\x1f \x01(\bR\bsqueezed\x12,\n" +
-	"\bbatching\x18\x15 \x01(\v2\x10.ebb.v1.BatchingR\bbatching\"T\n" +
+	"\bbatching\x18\x15 \x01(\v2\x10.ebb.v1.BatchingR\bbatching\"j\n" +
 	"\bBatching\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\rR\x04size\x12\x19\n" +
 	"\bfixed_ns\x18\x02 \x01(\x03R\afixedNs\x12\x19\n" +
-	"\bdelay_ns\x18\x03 \x01(\x03R\adelayNs\"A\n" +
+	"\bdelay_ns\x18\x03 \x01(\x03R\adelayNs\x12\x14\n" +
+	"\x05slots\x18\x04 \x01(\rR\x05slots\"A\n" +
 	"\x05Slice\x12\x10\n" +
 	"\x03cap\x18\x01 \x01(\tR\x03cap\x12\x12\n" +
 	"\x04rate\x18\x02 \x01(\x01R\x04rate\x12\x12\n" +
