@@ -93,6 +93,9 @@ func (p *part) rescue(to *site) {
 	to.rescues++
 }
 
+// canRescue is false for model servers, which cannot put a rescue first, and for a lone core, whose own work a rescue would stop.
+func (s supply) canRescue() bool { return s.opportunistic && !s.batches && math.Round(s.spare) > 1 }
+
 // takesRescues allows a few for each core. They go ahead of a replica's own work, and would otherwise swamp a small pool.
 func (s *site) takesRescues(now mono.Time) bool {
 	return float64(s.rescues) < math.Round(rescuesPerCore*s.supply(now).spare)
@@ -177,11 +180,11 @@ func (c *Cell) startStep(p *part) {
 	case or.hosts == 0:
 	case own.hosts == 0 || o.Stages[n].OrIsCheaper || own.intake != pb.Intake_INTAKE_ALL && !o.begun:
 		to, own = l.or, or
-	case or.opportunistic && !own.opportunistic && !or.batches: // A model server cannot put a rescue first.
+	case or.canRescue() && !own.opportunistic:
 		p.rescueAt = p.finishBy.Add(-scale(p.cost, or.pace) - or.trip - scale(rescueMargin, max(own.busy-calmBusy, 0)) - rescueSlack)
-		// A try that could not be over by then is not worth making.
+		// With time for only one try, an idle core of its own pool is the better place.
 		if c.now.Add(scale(p.cost, own.pace)+own.trip) > p.rescueAt {
-			if p.rescueAt = Never; !slices.ContainsFunc(to.hosts, func(h *Host) bool { return h.using && h.wide() && h.slots > 0 }) && l.or.takesRescues(c.now) {
+			if p.rescueAt = Never; !slices.ContainsFunc(to.hosts, func(h *Host) bool { return h.using && h.slots > 0 }) && l.or.takesRescues(c.now) {
 				to, own = l.or, or
 				p.rescue(to)
 			}

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"slices"
 	"testing"
 
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -103,5 +104,29 @@ func TestAPoolTakesFewRescuesForEachCore(t *testing.T) {
 		if got := len(r.gates[replica1].jobs) + len(r.gates[replica2].jobs); got != 2*rescuesPerCore*round {
 			t.Fatalf("two cores have had %d rescues in %d rounds", got, round)
 		}
+	}
+}
+
+func TestALoneCoreTakesNoRescue(t *testing.T) {
+	r := newRig(t)
+	r.Lost(r.time, r.gates[replica2].Host)
+	r.sendRescuable(false)
+	r.wait(20 * ms)
+	r.expectNoJobs(replica1)
+}
+
+func TestAStepWithTimeForOneTryGoesToAReplicaOnlyIfItsOwnPoolIsBusy(t *testing.T) {
+	r := newRig(t)
+	var pools []string
+	r.onJob = func(h *Host, _ *pb.Job) { pools = append(pools, h.Pool) }
+	for id := range uint64(3) {
+		stage := on("serving")
+		stage.Or = "model"
+		o := r.order(stage)
+		o.Begun, o.Cutoff = true, int64(r.time.Add(3*ms))
+		r.send(id+1, o, through(0))
+	}
+	if !slices.Equal(pools, []string{"serving", "serving", "model"}) {
+		t.Errorf("with two idle cores of their own, three steps went to %v", pools)
 	}
 }
