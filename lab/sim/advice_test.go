@@ -80,14 +80,37 @@ func TestTheAdvisedGainFromAReplicaIsNearTheMeasuredOne(t *testing.T) {
 	}
 }
 
+func TestALoneReplicaAddsValueOffPeak(t *testing.T) {
+	slowtest.Sweep(t)
+	t.Parallel()
+	if _, measured := gains(t, "traffic: {load: 0.4}", 7, 1); measured[0] <= 0 {
+		t.Errorf("it gains %.0f an hour", measured[0])
+	}
+}
+
 // BenchmarkAdvice prints the table in journal/replica-advice.md.
 func BenchmarkAdvice(b *testing.B) {
-	for _, fleet := range [][2]string{{"one plan", onePlan}, {"peak", ""}, {"load 0.7", "traffic: {load: 0.7}"}, {"load 0.4", "traffic: {load: 0.4}"}} {
+	const seeds, most = 4, 5
+	for _, fleet := range [][2]string{
+		{"one plan", onePlan},
+		{"peak", ""},
+		{"load 0.7", "traffic: {load: 0.7}"},
+		{"load 0.4", "traffic: {load: 0.4}"},
+		{"uneven", "traffic: {load: 0.85, size_sigma: 0.7}\nvalue: {user_sigma: 0.9}"},
+		{"batches", `traffic: {load: 0.85}
+service: {batch: {max: 8, fixed_ms: 8, wait_ms: 0}, cost: {heavy: {upstream: 0, feature: 0, light: 0, heavy: 0.4}}}`},
+	} {
 		b.Run(fleet[0], func(b *testing.B) {
-			for seed := uint64(101); seed <= 103; seed++ {
-				advised, measured := gains(b, fleet[1], seed, 5)
-				b.Logf("seed %d: advised %.0f, measured %.0f", seed, advised, measured)
+			var meanAdvised, meanMeasured, ratios [most]float64
+			for seed := range uint64(seeds) {
+				advised, measured := gains(b, fleet[1], 201+seed, most)
+				b.Logf("advised %.0f, measured %.0f", advised, measured)
+				for n := range most {
+					meanAdvised[n], meanMeasured[n] = meanAdvised[n]+advised[n]/seeds, meanMeasured[n]+measured[n]/seeds
+					ratios[n] = meanAdvised[n] / meanMeasured[n]
+				}
 			}
+			b.Logf("means: advised %.0f, measured %.0f, ratios %.2f", meanAdvised, meanMeasured, ratios)
 		})
 	}
 }

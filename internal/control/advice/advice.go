@@ -15,8 +15,9 @@ const (
 	// It moves only when it is off by deadBand. It rises at once, and falls when that has lasted for fallAfter.
 	deadBand, fallAfter = 0.1, 2 * time.Minute
 
-	// A queue of n cores that is offered n cores of work carries 2^(-1/(queueing x sqrt(n))) of it. See journal/replica-advice.md.
-	queueing = 1.6
+	// A cell that could run n requests within a cutoff, and is offered all that it could run, carries 2^(-1/(queueing x sqrt(n))) of that.
+	// See journal/replica-advice.md.
+	queueing = 0.63
 	// The best number of cores is sought among searchSteps.
 	searchSteps = 128
 )
@@ -38,6 +39,7 @@ type zone struct {
 	curves []Curve // from the widest down; never empty
 	// rate is the requests a second, and cells how many share the replicas.
 	rate, cells float64
+	turns       float64 // as in Sample
 
 	advised float64
 	// The best number has been well under the advice since lowSince, and at most lowMost.
@@ -60,8 +62,8 @@ func (z *zone) valuePerHour(p Pool, cores float64) float64 {
 	return (1-along)*z.earned(narrow, p, cores) + along*z.earned(wide, p, cores)
 }
 
-// earned is valuePerHour by one curve. Requests come at random, so a cell turns some away
-// while its cores are busy, though they are idle at other times. That matters most when it has few.
+// earned is valuePerHour by one curve. Requests come at random, so a cell turns the least valuable away
+// while its cores are busy, though they are idle at other times. That matters most when it has few, and requests cannot wait.
 func (z *zone) earned(curve Curve, p Pool, cores float64) float64 {
 	slots := cores / p.CoreShare
 	capacity := slots * p.Spare
@@ -69,9 +71,9 @@ func (z *zone) earned(curve Curve, p Pool, cores float64) float64 {
 	if !(offered > 0) {
 		return 0
 	}
-	sharpness := queueing * math.Sqrt(max(slots/z.cells, 1))
+	sharpness := queueing * math.Sqrt(max(slots/z.cells, 1)*max(z.turns, 1))
 	carried := math.Pow(1+math.Pow(offered/capacity, sharpness), -1/sharpness)
-	return time.Hour.Seconds() * z.rate * curve.Value(offered/z.rate) * carried
+	return time.Hour.Seconds() * z.rate * curve.Value(carried*offered/z.rate)
 }
 
 // filled is the cores that all demand would fill.

@@ -29,6 +29,8 @@ type Sample struct {
 	Curves []Curve
 	Rate   float64
 	Cells  int
+	// Turns is how many requests one slot could run within their cutoff.
+	Turns float64
 }
 
 // Demand is the mean of a pool's recent demand curves. The zero value has none.
@@ -63,7 +65,7 @@ func (d *Demand) Learn(now mono.Time, p Pool, samples []Sample) {
 				s.Curves[i].Curve = z.curves[i].Toward(c.Curve, weight)
 			}
 		}
-		z.curves, z.rate, z.cells = s.Curves, cmp.Or(z.rate, s.Rate), float64(max(s.Cells, 1))
+		z.curves, z.turns, z.rate, z.cells = s.Curves, s.Turns, cmp.Or(z.rate, s.Rate), float64(max(s.Cells, 1))
 		rates[s.Zone] = s.Rate + (z.rate-s.Rate)*keepRate
 		d.all = d.all.Toward(z.curves[0].Curve, 1/float64(n+1))
 	}

@@ -62,7 +62,7 @@ func (z *zone) add(other *zone) {
 		z.curves = other.curves
 	}
 	z.curves, z.rate, z.cells = slices.Clone(z.curves), z.rate+other.rate, max(z.cells, other.cells)
-	if len(before) == 0 {
+	if z.turns += (other.turns - z.turns) * other.rate / z.rate; len(before) == 0 {
 		return
 	}
 	for i := range z.curves {

@@ -91,7 +91,7 @@ const finerPoints, mostPoints = 8, 32
 // The pool's stages are taken to run speedup times as fast as they do now.
 func (m *Market) Curves(pool int, zones []Zone, attempts []float64, turn int, speedup float64) map[string]Curve {
 	stride := max((len(m.bids)+quickSample/2)/quickSample, 1)
-	trial := m.trial(m.hastened(pool, speedup), zones, turn%stride, stride, attempts)
+	trial := m.trial(m.hastened(pool, zones, speedup), zones, turn%stride, stride, attempts)
 	trial.limits.Fair, trial.within = false, curveTolerance
 
 	var all Curve
@@ -136,8 +136,9 @@ func (m *Market) Curves(pool int, zones []Zone, attempts []float64, turn int, sp
 }
 
 // hastened returns the terms with the chances that plans would have if their stages on a pool were quicker.
-func (m *Market) hastened(pool int, speedup float64) *pb.Terms {
+func (m *Market) hastened(pool int, zones []Zone, speedup float64) *pb.Terms {
 	terms := proto.CloneOf(m.terms)
+	empty := !slices.ContainsFunc(zones, func(z Zone) bool { return z.Pools[pool] > 0 })
 	for p, plan := range terms.Plans {
 		var before, after float64
 		uses, _ := m.compiled.Uses(p)
@@ -149,6 +150,11 @@ func (m *Market) hastened(pool int, speedup float64) *pb.Terms {
 		if after != before {
 			classes := math.Log(after/before) / math.Log(choose.Tightness(1)/choose.Tightness(0))
 			plan.Finish, plan.Served = shifted(plan.Finish, classes), shifted(plan.Served, classes)
+		}
+		if empty && slices.ContainsFunc(uses, func(u choose.Use) bool { return u.Pool == pool && u.Or == pool }) {
+			for i := range plan.Served {
+				plan.Served[i] = min(plan.Served[i], untriedServed)
+			}
 		}
 	}
 	return terms
@@ -209,3 +215,6 @@ func (m *Market) Weights(pool int) map[string]float64 {
 
 // StageMs is the CPU that a typical request's cheapest stage takes on a pool.
 func (m *Market) StageMs(pool int) float64 { return m.meanSize * m.leastCost(pool) }
+
+// Endpoints returns those of the terms.
+func (m *Market) Endpoints() []*pb.EndpointTerms { return m.terms.Endpoints }

@@ -19,6 +19,9 @@ const (
 	// less than fullLoadServed and so can hardly ever run. Otherwise refusals would
 	// lower prices, and bring more refusals.
 	fullLoadServed = 0.25
+	// A pool with no replica has refused nothing, but its first few will take only about untriedServed of the attempts.
+	// The rest will have given up another plan for nothing.
+	untriedServed = 0.75
 )
 
 // Exploration and ceilings.

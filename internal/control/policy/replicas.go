@@ -51,10 +51,12 @@ func (b *Brain) sampleDemand(pool, turn int) (samples []advice.Sample) {
 			places[w.Zone], cellCount = places[w.Zone]+1, cellCount+1
 		}
 	}
+	stageMs := b.market.StageMs(pool)
+	turns := ratio(1e3*p.cutoff(b.market.Endpoints()).Seconds(), stageMs)
 	for _, z := range b.market.Zones() {
-		samples = append(samples, advice.Sample{Zone: z.Name, Rate: z.Rate, Cells: places[z.Name]})
+		samples = append(samples, advice.Sample{Zone: z.Name, Rate: z.Rate, Cells: places[z.Name], Turns: turns})
 	}
-	for width, speedup := range advice.Widths(p.cores/max(cellCount, 1), ratio(b.market.StageMs(pool), b.census.CallMs(p.Name))) {
+	for width, speedup := range advice.Widths(p.cores/max(cellCount, 1), ratio(stageMs, b.census.CallMs(p.Name))) {
 		curves := b.market.Curves(pool, b.unlimited, attempts, turn, speedup)
 		for i, s := range samples {
 			samples[i].Curves = append(s.Curves, advice.Curve{Curve: curves[s.Zone], Width: width})
@@ -120,15 +122,21 @@ func (b *Brain) needs(t *pb.Terms) (needs []*cells.Need) {
 		n := &cells.Need{
 			Pool: p.Name, Demand: b.census.Spread(ratio(wanted*rate, p.spare(&p.resource)*b.allowed()), p.weights), Delays: b.census.Delays(p.Name),
 			Values:    cells.Tabulate(func(fill float64) float64 { return curve.Value(fill*wanted) / value }),
-			BytesCost: b.cfg.CrossZoneCostPerGB * b.census.Bytes(p.Name) / 1e9 / (value / wanted), Cutoff: time.Hour,
+			BytesCost: b.cfg.CrossZoneCostPerGB * b.census.Bytes(p.Name) / 1e9 / (value / wanted), Cutoff: p.cutoff(t.Endpoints),
 		}
 		n.Allowed, n.Demand = allowed, slices.DeleteFunc(n.Demand, func(w cells.Want) bool { return b.limitIn(w.Zone) == 0 })
-		for _, e := range t.Endpoints {
-			if p.weights[spelling.Key(e.Name)] > 0 {
-				n.Cutoff = min(n.Cutoff, time.Duration(max(e.CutoffUs, 1))*time.Microsecond)
-			}
-		}
 		needs = append(needs, n)
 	}
 	return needs
+}
+
+// cutoff is the shortest of the endpoints that use the pool.
+func (p *pool) cutoff(endpoints []*pb.EndpointTerms) time.Duration {
+	least := time.Hour
+	for _, e := range endpoints {
+		if p.weights[spelling.Key(e.Name)] > 0 {
+			least = min(least, time.Duration(max(e.CutoffUs, 1))*time.Microsecond)
+		}
+	}
+	return least
 }
