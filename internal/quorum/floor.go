@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"maps"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -95,12 +96,9 @@ func (heard statuses) committed(cluster uint64, known raftlog.Position) raftlog.
 
 // leads says whether a node of the cluster answers as its leader.
 func (heard statuses) leads(cluster uint64) bool {
-	for _, s := range heard {
-		if s.Cluster == cluster && s.State == pb.QuorumState_QUORUM_STATE_LEADER {
-			return true
-		}
-	}
-	return false
+	return first(maps.Values(heard), func(s *pb.QuorumStatus) bool {
+		return s.Cluster == cluster && s.State == pb.QuorumState_QUORUM_STATE_LEADER
+	}) != nil
 }
 
 // unseenTerms is more than a lost disk can have seen beyond the others. Skipping them
@@ -145,7 +143,7 @@ func (heard statuses) survey(self string, cluster uint64, roster *pb.QuorumRoste
 	slices.Sort(result.awaits)
 	otherLostDisks := max(minority(len(roster.GetSeats())+1)-1, 0)
 	blind := 1 + len(result.awaits) + min(unproven, otherLostDisks)
-	result.enough = len(result.awaits) == 0 || blind < majority(len(confState(roster).Voters))
+	result.enough = len(result.awaits) == 0 || blind < majority(voterCount(roster))
 	return result
 }
 

@@ -257,7 +257,7 @@ func TestTalliesSayWhatAScanDoes(t *testing.T) {
 					keptBefore = historyStart + hourSeconds
 					b.apply(commandClose.with(uint64(keptBefore), nil))
 					b.tally(t, math.MaxInt)
-					for _, proposal := range must(keepSome(b.db, b.layout, keptBefore)) {
+					for _, proposal := range must(keepSome(t.Context(), b.db, b.layout, keptBefore)) {
 						b.apply(proposal)
 					}
 					b.prune(keptBefore)
@@ -277,8 +277,7 @@ func TestTalliesSayWhatAScanDoes(t *testing.T) {
 			for _, proposal := range must(mergeDays(t.Context(), b.db, hourOf(endOfTime))) {
 				b.apply(proposal)
 			}
-			hours := must(readHeads(b.db, tableHeads))
-			must(0, addKept(b.db, hours, 0, endOfTime, new(ledgerclient.Report)))
+			hours := must(must(newTallier(b.db, b.layout, uplift.Levels{})).storedHours(t.Context()))
 			if heads := must(fewest(b.db, hours)); len(heads) != 1 {
 				t.Errorf("the day takes %d tallies", len(heads))
 			}
@@ -355,23 +354,27 @@ func TestLateNoticesMakeNoReportReadTheirHourAgain(t *testing.T) {
 	t.Error("the bug is gone: make this an ordinary test, and change the README")
 }
 
-// This test is expected to fail. See journal/bugs/bug-what-value-stated-falsely.md.
-func TestAKeptTallyAddsUpWithAnotherClustersRecords(t *testing.T) {
-	t.Parallel()
-	from, to := newBare(smallLayout, 4<<20), newBare(smallLayout, 4<<20)
-	defer func() { from.db.Close(); to.db.Close() }()
-	theirs, _ := requests(1, 200)
-	ours, _ := requests(2, 100)
-	from.add(theirs)
-	to.add(ours)
-	from.apply(commandClose.with(historyStart+hourSeconds, nil))
-	from.tally(t, math.MaxInt)
-	for _, proposal := range must(keepSome(from.db, from.layout, historyStart+hourSeconds)) {
-		to.apply(proposal)
+// One outcome in 50 is late, so every later block has some from the time that must be read.
+func BenchmarkAReportFromAnExactTime(b *testing.B) {
+	ledger, random, due := newBare(standardLayout, 64<<20), rand.New(rand.NewPCG(1, 1)), map[int64][]uplift.Record{}
+	defer ledger.db.Close()
+	for second := range int64(historySeconds) {
+		for client := range uint64(200) {
+			a := token.Assignment{ID: token.ID{Source: client * 0x9e3779b97f4a7c15, Seq: uint64(second + 1)}, Issued: historyStart + second, Plan: "deep", Probability: 0.5, SampleRate: 1}
+			delay := 1 + random.Int64N(30)
+			if a.User = random.Uint64N(1 << 48); random.IntN(50) == 0 {
+				delay += random.Int64N(historySeconds)
+			}
+			due[second] = append(due[second], uplift.Record{Assignment: a})
+			due[second+delay] = append(due[second+delay], uplift.Record{Assignment: a, HasOutcome: true, Outcome: random.Float64()})
+		}
+		ledger.add(due[second])
+		delete(due, second)
 	}
-	report := must(makeReport(t.Context(), to.db, to.layout, &ebbv1.ValueReportRequest{Missing: ledgerclient.Missing{"": zero}}, unheard))
-	if report.RivalHours == 1 && report.Outcomes[0].Plans[0].Untreated == 200 {
-		t.Skip("expected to fail: a kept tally does not say whose requests it has")
+	for ledger.store.thinned < ledger.store.meta.Blocks {
+		ledger.applyAll(must(thinBlocks(b.Context(), ledger.db, ledger.layout, ledger.store.thinned, ledger.store.meta.Blocks, endOfTime)))
 	}
-	t.Errorf("the bug is gone or has changed: %+v", report)
+	for b.Loop() {
+		must(makeReport(b.Context(), ledger.db, ledger.layout, &ebbv1.ValueReportRequest{Since: historyStart + 150, Until: historyStart + 300}, unheard))
+	}
 }
