@@ -55,6 +55,7 @@ One file for each design decision: the problem, what was tried, and what failed.
 - [Which steps move to a replica](moves-to-replicas.md)
 - [Plans take turns to read a store](store-turns.md)
 - [More work from a store, and a p99 of 5 ms](store-margins.md)
+- [What breaks p99 beside a store](store-bursts.md)
 
 ## Leases and caps
 
