@@ -10,6 +10,7 @@ One file for each design decision: the problem, what was tried, and what failed.
 - [Fewer wrong convictions, and cheaper ones](wrong-convictions.md)
 - [Three gains in the cutoff](cutoff-gains.md)
 - [A cutoff for each cell](a-cutoff-for-each-cell.md)
+- [A window that spans a fall in load](a-window-that-spans-a-fall.md)
 - [Timeouts on an overloaded shard](timeouts-on-an-overloaded-shard.md)
 - [The last windows of a zone that dies](latency-of-a-zone-that-dies.md)
 - [One limiter, and which restraints are needed](one-limiter.md)
@@ -54,6 +55,7 @@ One file for each design decision: the problem, what was tried, and what failed.
 - [Which steps move to a replica](moves-to-replicas.md)
 - [Plans take turns to read a store](store-turns.md)
 - [More work from a store, and a p99 of 5 ms](store-margins.md)
+- [What breaks p99 beside a store](store-bursts.md)
 
 ## Leases and caps
 
