@@ -24,9 +24,23 @@ The steps have the form of a prune that deletes nothing, which 0.3 passes over. 
   The rest were at first filed for good, which was [a bug](bugs/bug-tallies-depend-on-order.md).
 - **The sticky holdout's periods** now grow with the length of the report, up to 17 minutes. That moved its estimates by up to a tenth of their margins from the earlier scan's, and the widths by 0.4%.
 - **The bound on wild hints** depends on the order of records, in a scan too. It stays approximate. With 250 segments, 1 of 2,151 estimates differed by over 5% of its margin (8%), and the worst width by 14%.
+  That was before the bound was [steadied](#a-steady-bound-on-hints), and was not run again.
 
 `go test ./internal/value/ledger -run TalliesSay -tally-seeds 200` compares random histories with a scan, to 1e-7, but for the note on late outcomes.
 It found that a prune forgot dropped notices, and that a report of very few new records learned its bound on hints from too few. The second was first blamed on a misfiling of joined sums, which was a real fault but not the cause.
+
+## A steady bound on hints
+
+On new data of 100 million records, the worst of 103 estimates differed from a scan's by 5.7% of its margin, with equal counts. So [mixing the baselines](least-width.md) had not removed the cause.
+The bound rose by half at each hint above its percentile and then sank, so the same large hint was clipped differently in each order. Reports now use its average over up to 65,536 records.
+
+| `ebb value --json` against `--scan` | Before | After |
+|---|---|---|
+| `bench/tallies`, seed 1; the same records, restored from a backup | 5.7% | 1.1% |
+| Seed 2, with missing outcomes zero and unknown | not run | 0.4% and 0.4% |
+| `TestLargeHintsLeaveAnEstimateTheSameInAnyOrder` | 25% | 1.2% |
+
+Widths agree within 0.5%. The report took 0.58, 0.52, 0.48, 0.49 and 0.53 s on three cores, and scans 131 to 195 s beside other work. The first reports after a fill and a restore took 27 and 79 s on busy cores.
 
 ## Time of a report
 

@@ -19,3 +19,5 @@ In series 3, single pairs ranged from 0.70 to 1.35. So that build was also run a
 Its nodes took 10.6, 10.5 and 10.4 µs a record, or 11.1, 11.3 and 10.7 with `--thin`, against 10.3, 10.1 and 9.8. The same trial of the last build overloaded the cores, and is void.
 
 Five-minute tallies begin after two million records, so these short runs show only a part of their cost. In a profile, tallying took about 6% of all CPU.
+
+Once tallies also listed their clients, runs of 25 s on three cores took 325, 342 and 319, or 320, 341 and 292 with `--thin`, alternating with 0.3's 338, 319 and 333. The ratios of medians are 0.98 and 0.96.

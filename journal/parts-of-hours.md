@@ -22,5 +22,9 @@ The period began near lost notices, and a scan does not see an outcome's neighbo
 
 - An exact time between two tallies still reads records, and so does an age under five minutes.
 - An hour whose guesses about lost notices turn out wrong is still made again, and a report does that itself if the leader has not finished. Answering from the stale tally would be quick, and wrong by [up to three quarters](bugs/bug-tallies-depend-on-order.md).
+- Both are slow for one reason: blocks are in order of arrival, so a time's late outcomes lie in every later block. Dropping the other rows straight after decoding halved that cost:
+  `BenchmarkAReportFromAnExactTime` took 0.41, 0.50 and 0.53 s, alternating with 1.01, 0.97 and 0.96. Decoding is most of the rest.
+- In thin traffic, no design answers from any second without records: the difference between two such answers is a single request. At full size, tallies for each second could, if outcomes were stored by time of issue. So the delay is a defect, not a limit.
+- Moving only the misfiled outcomes into the fair sums should pass `TestLateNoticesMakeNoReportReadTheirHourAgain`. It was not built, since after a restore those lie in all of the hour's blocks, and sums cannot give back an outcome that turns unfair. A fix needs outcomes that can be found by ID.
 - On two cores, 100 million records of 14 days took 0.44, 0.42 and 0.43 s, alternating with DuckDB's 3.4, 3.7 and 3.2. That is an eighth, and the aim was a hundredth.
   Over a third is merging, mostly of the sticky holdout's groups, and a quarter is loading the journal. Neither grows with the records.
