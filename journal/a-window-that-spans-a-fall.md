@@ -38,5 +38,5 @@ The margin is left to cells because the leader's rule then stays as its tests ha
 | c1910e6 | 0.655 | 0.594 | 0.617 | 0.549 | 0.570 | 0.546 | 0.610 |
 | 9a7a0df | 0.641 | 0.576 | 0.599 | 0.548 | 0.559 | 0.545 | 0.604 |
 
-So it costs 0.01 to 0.02 at peak load, and `steady` now misses its target of 0.65. The promise comes first. It was not measured alone on real processes.
+So it costs 0.01 to 0.02 at peak load, and up to 0.03 in [the fleet scenarios](fleet-scores.md#with-room-for-a-sudden-fall). `steady` now misses its target of 0.65. The promise comes first. It was not measured alone on real processes.
 A deep enough fall must still break the window that spans it, unless no reply is ever held past an idle fleet's p99.

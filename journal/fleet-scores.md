@@ -73,3 +73,20 @@ The code of b4d4ea7.
 | `hidden-store` | 0.55 | 0.627 | broken | No request fails. |
 | `real-models` | 0.55 | 0.626 | holds | Real processes gave 0.531, and broke a window. |
 | `no-hints` | 0.60 | 0.635 | holds | |
+
+## With room for a sudden fall
+
+The code of 9a7a0df. [The shorter cutoff](a-window-that-spans-a-fall.md) costs up to 0.03 at peak load. Figures in brackets are the same runs at c1910e6, before it.
+
+| Scenario | Pairs | Target | Harvest | Latency | Notes |
+|---|---|---|---|---|---|
+| `ordinary-day` | 1 | 0.65 | 0.628 | holds | That is 0.96 of the 0.652 that it has with its events deleted. Both checks are met. |
+| `zone-loss` | 3 | 0.60 | 0.626 | [broken](latency-of-a-zone-that-dies.md#the-standard-procedure) | No bytes leave their zone before the loss. |
+| `lopsided-replicas` | 1 | 0.60 | 0.600 (0.621) | holds | It just misses the target. |
+| `wide-store` | 3 | 0.45 | 0.467 | holds | |
+| `hidden-store` | 1 | 0.55 | 0.621 (0.623) | broken | No request fails. 14 (13) windows are broken, where its check allows 10. |
+| `real-models` | 3 | 0.55 | 0.591 (0.619) | holds | |
+| `no-hints` | 1 | 0.60 | 0.607 | holds | |
+| `full-size-day --hosts 300` | 3 | 0.60 | 0.533 (0.605) | broken, as `zone-loss` is | In one pair [a zone is held back](wrong-convictions.md#on-nearly-full-hosts). |
+
+`go test ./lab/sim -run xx -bench HealthyStarts -benchtime 600x` had no start held back, and 2 low.

@@ -39,3 +39,17 @@ Neither the system nor the gate was changed. [The guarantees](../docs/guarantees
 The lab's specification defines gate 2 as the "p99 of replies labeled baseline, fallbacks included". A request that got no reply has no label, so one could leave it out.
 But the specification also says that every scheduled request counts, and that a failure is infinite. The checker keeps the stricter reading.
 The looser one would not remove the limit, since gate 1 fails by itself for some times of the crash.
+
+## The standard procedure
+
+Single pairs had left both scenarios inconclusive. The default three pairs settle it, so none is added: both **break** gate 2 in zone b. These are `ebb lab sim` at 9a7a0df, with c1910e6 in brackets.
+
+| Run | Verdict | Over the limit in the worst window | Inside the killed front ends, against the control |
+|---|---|---|---|
+| `zone-loss` | Broken | 127 of 9,711 from 39 to 44 s: 1.31% (1.31%) | 125, against 93 |
+| `zone-loss --null` | Holds | | 93, against 93 |
+| `full-size-day --hosts 300` | Broken | 202 of 14,586 from 74 to 79 s: 1.38% (1.39%) | 199, against 141 |
+| `full-size-day --hosts 300 --null` | Holds | | 141, against 141 |
+
+A simulated null run's halves are identical, so it excuses nothing. Three pairs at 3,000 hosts take over two hours of CPU, and were not run.
+All but two or three of the requests over the limit are the lost ones. The control's own would be 0.96 and 0.97% of these windows, so at this coverage only a mean wait under a millisecond would fit. We found no honest way to give them more room.

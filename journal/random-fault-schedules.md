@@ -76,3 +76,25 @@ This sweep, and the runs for that fix, used [a looser gate 2](latency-of-a-zone-
 | `ordinary-day --hosts 19 --shards 1` | 12210000 | 192 of 200 | 5 | 12210024, 12210138 and 12210151, in a calmer zone, by 1.8 to 2.8% |
 
 The four in the last column are kept in `bench/scenarios`. Their causes have not been traced.
+
+## With the strict checker
+
+These are new seeds, at 9a7a0df, after the fixes for [takeovers](a-cutoff-for-each-cell.md#after-a-takeover) and [falls in load](a-window-that-spans-a-fall.md). The four schedules above now pass.
+Of 2,000, 1,986 kept every promise. The other 14 broke only latency, with 1.03 to 1.33% of a window over the limit. None of them is fixed.
+
+| Scenario | Seed | Kept every promise | Failed in a zone's crash | Failed otherwise |
+|---|---|---|---|---|
+| `steady --hosts 12` | 14000000 | 600 of 600 | | |
+| `ordinary-day --hosts 19 --shards 1` | 14010000 | 189 of 200 | 11 | |
+| `deep-rich --hosts 12` | 14020000 | 400 of 400 | | |
+| `off-peak --hosts 12` | 14030000 | 400 of 400 | | |
+| `tight-cap --hosts 12` | 14040000 | 200 of 200 | | |
+| `no-hints --hosts 12` | 14050000 | 183 of 184 | | 14050071 |
+| `lopsided-replicas --hosts 75` | 14060000 | 14 of 16 | 2 | |
+| An earlier trial of the second row, with the same fixes | 13000000 | 137 of 150 | 12 | 13000056 |
+
+A failure counts as [a zone's crash](latency-of-a-zone-that-dies.md) if its worst window holds that instant. Those are kept in `bench/scenarios/zone-crashes`, and the other two in `bench/scenarios`. Each replays with its row's options.
+Each of the two fails by one reply in nine pairs:
+
+- In 14050071, the second after an event is cut to under a tenth by the run's end. None of its 6 slow requests, of 585, attempted a plan. The control has 5.
+- In 13000056, the window is in the safe start, and 33 of 3,299 baseline replies are slow, where the control has about 22. Only three had attempted a plan. The cause was not traced.
