@@ -4,6 +4,7 @@ usage: model_server.py light|heavy ADDRESS
 """
 
 import asyncio
+import gc
 import pickle
 import sys
 from pathlib import Path
@@ -45,6 +46,7 @@ async def serve(name: str, address: str) -> None:
     server = grpc.aio.server()
     services.add_RankerServicer_to_server(Ranker(name), server)
     server.add_insecure_port(address)
+    gc.freeze()  # Or a full collection would stall baseline once, and always in the same phase of the demo.
     await server.start()
     await server.wait_for_termination()
 
