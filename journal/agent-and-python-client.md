@@ -63,3 +63,36 @@ From the last phase of run 5 on, the host was short of CPU, so those ratios of p
 
 Without the side call, p99 rose even in a run that served almost no plan. Two things take the interpreter outside its ration: a trial in each 200 requests, and the thread that posts outcomes up to ten times a second, which is idle while extra work is stopped.
 Switching each by itself on two busy cores proved neither: the p99 of CPU time during a request ranged from 5.1 to 11.7 ms, and was highest with both off.
+
+## After plans were metered whole
+
+[A plan's own task had not been metered](bugs/bug-python-plans-share-the-interpreter.md#the-plans-own-task-was-never-metered). The builds before (c1910e6d) and after (a4f4f0e9) ran in turn on a quiet 32-core VM, after one warm-up each with phases of 0.5 s. Each run had three examples side by side, on ten cores each.
+Two were `examples/recommender/run --seconds 10`, with and without the side call. The third had none, and was off for 19 s, ramped up, was on for 19 s, and was off again. No feed was mixed.
+
+| | Before | After |
+|---|---|---|
+| With the side call, enhanced in the phase "on" | 67%, 85%, 83% | 93%, 91%, 97% |
+| Its p99 over its reference | 1.04, 1.06, 1.04 | 1.03, 1.06, 1.08 |
+| The same in the nine other phases | 1.00 to 1.02 | 0.99 to 1.03 |
+| Without it, enhanced in the phase "on" | 1%, 7%, 3% | 30%, 0%, 0% |
+| Its p99 | 3.08, 1.05, 1.68 | 1.50, 1.09, 1.30 |
+| The same in the nine other phases | 0.96 to 1.54 | 0.97 to 1.12 |
+| The third example, enhanced | 5%, 2%, 2% | 83%, 76%, 0% |
+| Its p99 | 1.24, 1.06, 1.33 | 0.95, 1.07, 1.13 |
+| Its p99 when off again | 1.14, 0.94, 1.08 | 0.69, 0.87, 1.07 |
+
+Against its second reference, the third example's p99 after the change is 1.38, 1.24 and 1.05. So plans that only just fit their ration may do harm of their own. Two references differ by nearly as much, so these runs cannot say.
+
+**The phase "on" was the worst even with no plan running.** The light model's server lives through all phases, and every run sends it the same requests. Called by itself with a callback on its collector, it made one full collection in 5,000 requests, of 92 ms on busy cores, between the 3,000th and the 3,250th. The phase "on" has about the 2,500th to the 3,300th.
+That pause is baseline's own. With `gc.freeze()`, which the workers already had, the longest was 5 ms. The table was not measured again after that.
+
+**The recorder may add a little.** One worker replayed each 20 arrivals in shuffled order with and without plans and outcomes, at 40 requests a second on three cores of a very busy VM. These are p99s in ms, of 1,000 to 2,000 requests each.
+
+| Build | Neither, twice | Only outcomes | Both |
+|---|---|---|---|
+| Before | 18.4, 16.6 | 17.9 | 19.5 |
+| After | 27.2, 27.7 | 26.9 | 27.6 |
+| After | 23.2, 24.1 | 27.1 | 23.3 |
+| After | 29.5, 27.0 | 30.1 | 46.0 |
+
+The last figure is unexplained; one stall can cover a replay, which is 1% of that sample. With outcomes, the p99 of the process's CPU time during a request was 0.3 to 1.0 ms higher in all four. Posting once a second would remove most of that, but a killed process would lose ten times as many outcomes, so it was not done.
