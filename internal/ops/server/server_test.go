@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -195,7 +196,7 @@ func TestRepeatedChangeTakesEffectOnce(t *testing.T) {
 	conn := must(plain.GRPCClient(s.Addr()))(t)
 	defer conn.Close()
 	stop := &ebbv1.ChangeRequest{Id: 7, Kind: ebbv1.ChangeKind_CHANGE_KIND_STOP}
-	must(ebbv1.NewAdminClient(conn).Change(ctx, stop))(t)
+	must(ebbv1.NewAdminClient(conn).Change(ctx, stop, grpc.WaitForReady(true)))(t)
 	must(op.Resume(ctx, by))(t)
 	must(ebbv1.NewAdminClient(conn).Change(ctx, stop))(t)
 	if controls := must(op.Status(ctx))(t).GetControls(); controls.GetStop() != nil || controls.GetLastChange() != 3 {
