@@ -101,6 +101,7 @@ One file for each design decision: the problem, what was tried, and what failed.
 ## Replication and the ledger
 
 - [A cluster's identity, by construction](identity-by-construction.md)
+- [Making internal/quorum smaller than it was](shrinking-quorum.md)
 - [Peers are known by role, not by host name](identity-by-role.md)
 - [Keeping acknowledged data when a disk comes back old or empty](stale-disks.md)
 - [Copying a node of any size](copying-a-large-node.md)

@@ -66,6 +66,6 @@ These were settled by argument and by tests. No two of them were raced, since no
 | An import of 4,975,000 rows from three nodes into three, all on four cores | `lab/ledgerload --rate 250000 --for 20s --notices`, then `ebb import` | 14.9 s in one run, of which 5 s await the old leases. The command itself used 2.2 s of CPU. |
 
 The rule took 150 lines out of `internal/quorum`, net of the fence and the reading of stopped folders that it added. The estimate had been several hundred.
-[Copies that resume](copying-a-large-node.md) then added more than that, so the package has 7,026 lines where 0.3 had 6,732, and misses its goal of ending smaller.
-Two ways to meet it were rejected. Moving the operator's `Admin` to another package deletes nothing. Dropping the repair from two damaged databases would lose records that 0.3 can save.
+[Copies that resume](copying-a-large-node.md) then added more than that, so the package had 7,026 lines where 0.3 had 6,732, until [a later pass](shrinking-quorum.md).
+Two ways to make it smaller were rejected. Moving the operator's `Admin` to another package deletes nothing. Dropping the repair from two damaged databases would lose records that 0.3 can save.
 `wire/roster` (197 lines) gave way to `wire/identity`, which is over twice as long. Most of that serves processes that have no id, and servers of 0.3.

@@ -1,0 +1,39 @@
+# Making internal/quorum smaller than it was
+
+**Problem.** The [identity rule](identity-by-construction.md) was to leave the package smaller than 0.3's 6,732 lines, tests aside. With copies that resume, it had 7,026.
+
+**Wrong guess.** I expected more guesses that the rule had made needless. Reading the package, with its tests' coverage, found almost none. What went is plumbing and twins.
+
+| Step | Lines after it |
+|---|---|
+| `os.SameFile` for the inode files, `vfs.Clone`, `io.ReadAll`, a channel for the queue's lock, and one way to clear or list a folder | 6,938 |
+| An operator's order is a function, where it was a kind, a switch and a boolean. One count of majorities, and one opening of streams. | 6,840 |
+| Further twins, two small files folded into their callers', and a test's switch that turned the floor off | 6,771 |
+| One way to make a unary call, and one to read a database's position | 6,729 |
+| One way to close a file once, less [a fix](bugs/bug-tally-holds-pruned-room.md) | 6,723 |
+
+The margin is nine lines. In bytes the package is still 2% larger than in 0.3: 225,264 against 220,391, down from 229,377.
+
+| Kept | Why |
+|---|---|
+| The check in `ebb bootstrap` that all listed nodes would form one group | Without an id, nothing else stops a node with no list from founding a group of one. |
+| Two paths by which a node without room empties its folder | One can read its own log, and so has the stronger guard. Merging them would save 15 lines by using the weaker. |
+| The marks of 0.3's single nodes | A damaged database cannot say how large its group is. |
+| Going back to the node that has sent the most | Otherwise a kill of the sender restarts a large copy from nothing. The package's tests did not reach this path in the run that measured coverage. |
+
+## Why the id is still optional
+
+The plan was to require it of every server, and of every command with several addresses. That would break 0.3's deployment commands as typed, and make a bare `ebb stop` fail when it is needed.
+So a member goes by its folder. Any other process accepts only the one cluster that has had all its addresses, and otherwise asks for the id. A server with no id logs a warning, and the manual and the manifests always give it.
+The cost is that a process with no id follows another cluster that has taken all of its addresses.
+
+## Checks at dba44628
+
+On four cores of one AMD EPYC VM, with `EBB_TEST_SWEEPS=1`.
+
+| Check | Result |
+|---|---|
+| `go test ./internal/quorum -run WithStrangers -stranger-seeds 600 -first-seed 74000` | 600 of 600. So did 600 from seed 73000, before the last step. |
+| `go test ./cmd/ebb -run Rolling -count 5`, with `EBB_TEST_PREVIOUS` set to 0.3 and `EBB_TEST_ALONE=1` | 5 of 5. No request failed, and none of 14,433 records was lost. |
+| `-run 'OpensWhole\|EverySize'` | The folders, backups and tokens of 0.1, 0.2 and 0.3 open whole. |
+| `-run 'PilotsFlags\|StaleAddress\|MovesIntoOneOfFive\|Kubernetes'` | All pass. |
