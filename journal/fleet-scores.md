@@ -90,3 +90,5 @@ The code of 9a7a0df. [The shorter cutoff](a-window-that-spans-a-fall.md) costs u
 | `full-size-day --hosts 300` | 3 | 0.60 | 0.533 (0.605) | broken, as `zone-loss` is | In one pair [a zone is held back](wrong-convictions.md#on-nearly-full-hosts). |
 
 `go test ./lab/sim -run xx -bench HealthyStarts -benchtime 600x` had no start held back, and 2 low.
+
+Single pairs of `big-hosts`, of `full-size-day` at 3,000 hosts, and of `steady` and `deep-rich` with `--hosts 3000 --form-cells --duration 50` were stopped after 28 to 55 minutes of CPU each. So this code has no score for them.

@@ -96,5 +96,5 @@ Of 2,000, 1,986 kept every promise. The other 14 broke only latency, with 1.03 t
 A failure counts as [a zone's crash](latency-of-a-zone-that-dies.md) if its worst window holds that instant. Those are kept in `bench/scenarios/zone-crashes`, and the other two in `bench/scenarios`. Each replays with its row's options.
 Each of the two fails by one reply in nine pairs:
 
-- In 14050071, the second after an event is cut to under a tenth by the run's end. None of its 6 slow requests, of 585, attempted a plan. The control has 5.
+- In 14050071, the second after an event is cut to under a tenth by the run's end. None of its 6 slow requests, of 585, attempted a plan.
 - In 13000056, the window is in the safe start, and 33 of 3,299 baseline replies are slow, where the control has about 22. Only three had attempted a plan. The cause was not traced.
