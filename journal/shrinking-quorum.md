@@ -37,3 +37,4 @@ On four cores of one AMD EPYC VM, with `EBB_TEST_SWEEPS=1`.
 | `go test ./cmd/ebb -run Rolling -count 5`, with `EBB_TEST_PREVIOUS` set to 0.3 and `EBB_TEST_ALONE=1` | 5 of 5. No request failed, and none of 14,433 records was lost. |
 | `-run 'OpensWhole\|EverySize'` | The folders, backups and tokens of 0.1, 0.2 and 0.3 open whole. |
 | `-run 'PilotsFlags\|StaleAddress\|MovesIntoOneOfFive\|Kubernetes'` | All pass. |
+| The testers' 33 cases on records and deployment, two cores each | 31 hold. Two cannot test, and [have replacements](tests-changed-for-0.4.md), which pass. A run before the last step found the bug above. |
