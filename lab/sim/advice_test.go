@@ -88,6 +88,17 @@ func TestALoneReplicaAddsValueOffPeak(t *testing.T) {
 	}
 }
 
+const inBatches = `traffic: {load: 0.85}
+service: {batch: {max: 8, fixed_ms: 8, wait_ms: 0}, cost: {heavy: {upstream: 0, feature: 0, light: 0, heavy: 0.4}}}`
+
+func TestTheSlotsOfAReplicaThatNeverWorkedAreNotTakenForCores(t *testing.T) {
+	slowtest.Sweep(t)
+	t.Parallel()
+	if advised, measured := gains(t, inBatches, 7, 1); advised[0] > 2*measured[0] {
+		t.Errorf("the first replica is said to gain %.0f an hour, and gains %.0f", advised[0], measured[0])
+	}
+}
+
 // BenchmarkAdvice prints the table in journal/replica-advice.md.
 func BenchmarkAdvice(b *testing.B) {
 	const seeds, most = 4, 5
@@ -97,8 +108,7 @@ func BenchmarkAdvice(b *testing.B) {
 		{"load 0.7", "traffic: {load: 0.7}"},
 		{"load 0.4", "traffic: {load: 0.4}"},
 		{"uneven", "traffic: {load: 0.85, size_sigma: 0.7}\nvalue: {user_sigma: 0.9}"},
-		{"batches", `traffic: {load: 0.85}
-service: {batch: {max: 8, fixed_ms: 8, wait_ms: 0}, cost: {heavy: {upstream: 0, feature: 0, light: 0, heavy: 0.4}}}`},
+		{"batches", inBatches},
 	} {
 		b.Run(fleet[0], func(b *testing.B) {
 			var meanAdvised, meanMeasured, ratios [most]float64

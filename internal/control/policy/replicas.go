@@ -22,7 +22,10 @@ func (b *Brain) DrawCurves(now mono.Time) bool {
 		b.drawnPool = (b.drawnPool + 1) % len(b.pools)
 		p := b.pools[b.drawnPool]
 		if due, turn := p.demand.Due(now); due && p.Opportunistic {
-			facts := advice.Pool{Spare: p.spare(&p.resource), Booking: overbookOpportunistic, CoreShare: max(b.coreShare(p.Name), 1e-3)}
+			facts := advice.Pool{Spare: p.spare(&p.resource), Booking: overbookOpportunistic, CoreShare: 1}
+			if p.extra > 0 { // Until gates have timed some work in their slots, costs are as declared, in a core's time.
+				facts.CoreShare = max(b.coreShare(p.Name), 1e-3)
+			}
 			facts.Held = slices.ContainsFunc(b.plans, b.isStopped)
 			if b.valued() {
 				facts.CostPerHour = p.CostPerHour
