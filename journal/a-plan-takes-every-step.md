@@ -41,6 +41,13 @@ Now each task holds the set of answers that have reached it, and taking its resu
 
 Only the last was built. Of the new cases in `test_client.py`, five partial plans were served before it.
 
+## No cancelling
+
+The exception for idle workers lasted an hour. A tester and a reviewer, both models, showed that a task which waits for a connection from a queue looks the same. The tester found four more ways to be served in part, and each cancelled a task: a `gather` that times out with `return_exceptions`, for one.
+
+So the exception is gone, and one rule replaces it: **a plan fails if one of its tasks is cancelled before its result is taken.** A timeout is a cancellation. Only the library inside `http` or `read` may cancel, as HTTP clients do while they connect, since that step must still succeed.
+On a real agent with Python 3.10 and 3.14, none of the tester's partial plans was then served. The cost is that a whole plan which cancels its workers gets baseline, with an error that says why.
+
 ## What no design can see
 
 Take two plans that each start a thread, which takes a step's result and puts it in a variable. One plan returns that variable's value, and the other a default. Both make the same calls into Ebb at the same times, and Ebb cannot look inside a result.

@@ -241,27 +241,60 @@ def test_a_task_that_times_out_between_two_steps_is_unfinished(agent, meanwhile,
     assert run_under_asyncio(agent, meanwhile, plan).integer() == 1
 
 
-@pytest.mark.parametrize(("state", "unfinished"), [("idle", 0), ("with work queued", 4), ("busy", 4)])
-def test_a_plan_may_cancel_a_queues_workers_only_when_they_are_idle(agent, meanwhile, state, unfinished):
+async def times_out_beside_its_steps():
+    with contextlib.suppress(asyncio.TimeoutError):
+        await asyncio.wait_for(asyncio.gather(a_step(), asyncio.sleep(PATIENCE), return_exceptions=True), 0.01)
+
+
+async def cancels_a_task_that_waits_on_a_queue():
+    halfway = asyncio.Event()
+
+    async def part():
+        await a_step()
+        halfway.set()
+        await asyncio.Queue().get()
+
+    task = asyncio.create_task(part())
+    await halfway.wait()
+    task.cancel()
+
+
+async def tidies_away_a_late_answer():
+    await asyncio.wait([task := asyncio.create_task(a_step())])
+    task.cancel()
+    await asyncio.gather(task, return_exceptions=True)
+
+
+async def cancels_a_task_before_its_step():
+    task = asyncio.create_task(asyncio.sleep(PATIENCE))
+    await asyncio.sleep(0)
+    task.cancel()
+
+
+@pytest.mark.parametrize(
+    "plan",
+    [
+        times_out_beside_its_steps,
+        cancels_a_task_that_waits_on_a_queue,
+        tidies_away_a_late_answer,
+        cancels_a_task_before_its_step,
+    ],
+)
+def test_a_plan_that_cancels_a_task_fails(agent, meanwhile, plan):
+    returned = run_under_asyncio(agent, meanwhile, plan)
+    returned.integer()
+    assert "cancelled one of its tasks" in returned.text()
+
+
+def test_a_steps_library_may_cancel_tasks_and_a_plan_those_that_it_has_awaited(agent, meanwhile):
     async def plan():
-        queue = asyncio.Queue(1)
+        async with ebb.aio.read("features"):
+            await cancels_a_task_before_its_step()
+        await (task := asyncio.create_task(a_step()))
+        task.cancel()
 
-        async def work():
-            while True:
-                await (await queue.get())()
-                queue.task_done()
-
-        worker = asyncio.create_task(work())
-        for _ in range(4):
-            await queue.put(a_step)
-        await queue.join()
-        if state != "idle":
-            queue.put_nowait(asyncio.Future)
-        if state == "busy":
-            await asyncio.sleep(0)
-        worker.cancel()
-
-    assert run_under_asyncio(agent, meanwhile, plan).integer() == unfinished
+    returned = run_under_asyncio(agent, meanwhile, plan)
+    assert (returned.integer(), returned.text()) == (0, "")
 
 
 @pytest.mark.parametrize("under_asyncio", [False, True])

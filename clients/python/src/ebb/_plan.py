@@ -40,6 +40,10 @@ class Run:
         if time.monotonic() >= self.deadline:
             raise PlanEnded
 
+    def blame(self, error: BaseException) -> None:
+        if self.error is None and self.deadline:  # Later errors follow from the plan's end.
+            self.error = error
+
     def cancel(self) -> None:
         self.deadline = 0.0
         for exchange in self.exchanges.copy():
@@ -85,7 +89,7 @@ class Scope:
             self.run.check()
             yield ident
         except Exception as error:
-            self._blame(error)
+            self.run.blame(error)
             raise
         _cpu.mark(self.run)
         in_hand.get(self._in_hand).add(ident)
@@ -111,16 +115,12 @@ class Scope:
             agent = f"http://{f'[{host}]' if ':' in host else host}:{port}"
             yield f"{agent}/v1/calls/{self.id}/{quote(stage, safe='')}/{path.removeprefix('/')}"
 
-    def _blame(self, error: BaseException) -> None:
-        if self.run.error is None and self.run.deadline:  # Later errors follow from the plan's end.
-            self.run.error = error
-
     def returned(self, error: BaseException | None) -> None:
         if error is not None:
-            self._blame(error)
+            self.run.blame(error)
         run, unfinished = self.run, len(self._unfinished)
         if left := len(self._answered - self._in_hand):
-            self._blame(PlanError("ebb: the plan returned without awaiting a task that made one of its steps"))
+            self.run.blame(PlanError("ebb: the plan returned without awaiting a task that made one of its steps"))
         run.session.returned(self.id, unfinished + left, run.error, late=not run.time_left(), http=len(self.http))
 
     @contextmanager
@@ -151,7 +151,7 @@ class Scope:
             yield
         except BaseException as error:
             failure = error
-            self._blame(error)
+            self.run.blame(error)
             raise
         finally:
             fields = _wire.integer(clock() - began) + _wire.failure(failure)

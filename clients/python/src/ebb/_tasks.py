@@ -2,11 +2,13 @@
 
 import asyncio
 import sys
-from collections.abc import Callable, Coroutine, Generator
+from collections.abc import Callable, Coroutine, Generator, Iterator
+from contextlib import contextmanager
 from typing import Any, TypeVar
 
 from . import _cpu
 from ._plan import Run, current, in_hand
+from ._types import PlanError
 
 T = TypeVar("T")
 
@@ -37,7 +39,10 @@ class PlanTask(asyncio.Task[T]):
     """
 
     def __init__(self, code: Coroutine[Any, Any, T], run: Run, **options: Any) -> None:
+        self._run, self._taken = run, False
         self._answers: set[int] = set()
+        maker = asyncio.current_task(options.get("loop"))
+        self.in_library: bool = isinstance(maker, PlanTask) and maker.in_library
         outer = in_hand.set(self._answers)  # The task copies the context.
         try:
             super().__init__(_cpu.Metered(code, run), **options)
@@ -45,6 +50,7 @@ class PlanTask(asyncio.Task[T]):
             in_hand.reset(outer)
 
     def _hand_over(self) -> None:
+        self._taken = True
         in_hand.get(set()).update(self._answers)
 
     def __await__(self) -> Generator[Any, None, T]:
@@ -64,21 +70,27 @@ class PlanTask(asyncio.Task[T]):
         return error
 
     def cancel(self, msg: object = None) -> bool:
-        """A queue's worker never returns. It has done all its work if the plan finds it idle."""
-        if _cpu.in_turn() and not _caller().startswith("asyncio.") and _awaits_empty_queue(self.get_coro()):
-            self._hand_over()
+        """Whether the plan needed the work cannot be seen, so it fails. Timeouts come here too."""
+        if not self._taken and not self.in_library:
+            self._run.blame(PlanError("ebb: the plan cancelled one of its tasks, or let it time out"))
         return super().cancel(msg)
+
+
+@contextmanager
+def in_library() -> Iterator[None]:
+    """Lets the client that makes a step cancel tasks, as in a race of two connections. The step must still succeed."""
+    task = asyncio.current_task()
+    if not isinstance(task, PlanTask) or task.in_library:
+        yield
+        return
+    task.in_library = True
+    try:
+        yield
+    finally:
+        task.in_library = False
 
 
 def _caller() -> str:
     """Returns the module that has called the present method."""
     frame = sys._getframe(1).f_back
     return str(frame.f_globals.get("__name__")) if frame else ""
-
-
-def _awaits_empty_queue(code: object) -> bool:
-    while frame := getattr(code, "cr_frame", None):
-        if frame.f_code is asyncio.Queue.get.__code__:
-            return bool(frame.f_locals["self"].empty())
-        code = getattr(code, "cr_await", None)
-    return False

@@ -311,7 +311,7 @@ def http(
     scope = scope_for("http")
 
     async def call() -> T:
-        with scope.http_call(stage, path) as url:
+        with scope.http_call(stage, path) as url, _tasks.in_library():
             return await send(url, *args, **options)
 
     return scope.async_step(call)
@@ -335,10 +335,10 @@ async def _in_parts(most: int, code: Callable[[Part], Awaitable[T]]) -> list[T]:
         tasks = [_start_in(part.scope, functools.partial(code, part)) for part in exchange.parts()]
         try:
             await asyncio.wait(tasks)
+            return [task.result() for task in tasks]
         finally:
             for task in tasks:
                 task.cancel()
-        return [task.result() for task in tasks]
 
 
 @contextlib.asynccontextmanager
@@ -357,7 +357,8 @@ async def read(store: str) -> AsyncIterator[None]:
         scope.run.session.flush()
         await signal.wait(None)
         turn.take()
-        yield
+        with _tasks.in_library():
+            yield
 
 
 async def pause() -> None:
