@@ -89,6 +89,7 @@ One file for each design decision: the problem, what was tried, and what failed.
 - [The front ends HTTP/1, and pools the backend's connections](front-ends-http1.md)
 - [The front reads along with paired connections](front-reads-along.md)
 - [Four failures of requests that no design removes](limits-of-a-sidecar.md)
+- [Which stated limits a test reaches](stated-limits.md)
 - [HTTP extra work travels in an envelope](http-in-an-envelope.md)
 - [A transport of our own for extra work](lanes.md)
 - [What each caller pays when 32 cores call at once](many-cores-calling.md)

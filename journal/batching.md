@@ -106,6 +106,41 @@ The third row is a difference of two runs, less the second row. Leaving early ma
 - **Reading the server's wait from every batch** ran away on a real server, from 1 ms to 7. Batches are sent early by that wait, which then looks like evidence for it. Now only an idle worker shows it, and otherwise it shrinks until it matters.
 - **A replica could shut itself out for good.** One that was flooded as it started learned a huge cost, refused every job, and so never learned again.
 
+## Few slots and a long wait
+
+The loss in `longwait` came from jobs that were sent to a gate with no free slot. They missed the batch that the dispatcher had counted on, and then waited out the server's 10 ms.
+The earlier tries all changed the batch's size, which also tells the dispatcher when a batch begins. Now a gate states its slots, if they are few and the wait is longer than the fixed time. A job then waits at the dispatcher for a free one.
+
+These are true values in thousands an hour, from 25 to 60 s of `longwait` with no reclaim, as means of seeds 21 to 23. The rule was found on the first shape, with seeds 7 to 9. Slots were set by patching `lab/sim/gate.go`.
+
+| Size, fixed ms, wait ms | Before, slots of 1 batch | After, 1 | 1.5 | 4 |
+|---|---|---|---|---|
+| 4, 4, 10 | 3,527 | 4,222 | 4,308 | 4,327 |
+| 4, 8, 12 | 3,106 | 3,403 | 3,509 | 3,502 |
+| 2, 3, 5 | 3,558 | 4,748 | **4,369** | 4,906 |
+| 8, 2, 6 | 5,021 | 4,999 | 4,967 | 4,976 |
+| 8, 0.5, 1 | 5,369 | 5,365 | 5,387 | 5,346 |
+
+Three slots for batches of two still lose 11%. They had 3,954 before.
+
+Also keeping batches to two or three jobs gained nothing. Where the wait is short, neither rule is always better, and both together are worst. With slots for one batch, on seeds 7 to 9:
+
+| | The gate holds the batch (kept) | The limit on slots | Both | Twice the slots |
+|---|---|---|---|---|
+| `real-models` | 4,734 | 4,665 | 4,643 | 4,883 |
+| `pairs` | 3,414 | 2,866 | 3,063 | 3,474 |
+| `nowait` | 4,432 | 4,784 | 4,416 | 4,805 |
+
+**On a real server the gain is unproved.** `bench/patches/long-wait-model.patch` gives the Python server batches of 4 and a wait of 10 ms. These are value a second from `LAYERS=768,384 bench/batching/run EBB SLOTS --rate 500 --seed N`, run in turns on three cores of a busy machine.
+
+| Before, 4 slots | After, 4 | 8 | 16 |
+|---|---|---|---|
+| 104, 167, 156 | 249, 169, 131 | 193, 170, 164 | 186, 194, 199 |
+
+The means are within 10% of the best, but the runs vary by more. At the end of the first two with 4 slots the proxy still counted four workers, so the rule was not in force. It could be only in the third, which was the worst.
+
+**The real pair that harvested 0.23** has no like in the simulator. Seeds 31 to 54 of `real-models`, with no reclaim, gave 4,435 to 4,952. Three whole pairs have 0.591, with 10% of `heavy` attempts refused and 3% late.
+
 ## Limits
 
 A backend that also serves baseline is still counted in slots, since the gate does not know the sizes of baseline's calls. A backend that has never had calls overlap is taken to have a worker for each slot.

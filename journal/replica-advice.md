@@ -39,3 +39,33 @@ A limit on such steps took that fleet's harvest from 0.437 to 0.490, against 0.5
 
 The advice moves only when it is 10% off, and falls only after two minutes. It rests on offered requests and not on use, so adding a replica hardly changes it (`TestAdviceStartsFromNoReplicasAndHoldsStill`).
 It is not saved for the next leader. It is absent for that leader's first seconds, which an autoscaler takes as no news.
+
+## A second try
+
+The worst error was the dispatcher's: [a lone replica lost value](moves-to-replicas.md). With that mended, variants of the model were scored on curves saved from five fleets, with seeds 7 to 10.
+
+| Change, each on top of the last | Peak, at 0, 1, 2 and 4 replicas | Load 0.7 | Load 0.4 |
+|---|---|---|---|
+| None | 1.04, 0.77, 0.70, 0.75 | 1.26, 1.01, 0.75, 0.55 | 1.85, 1.21, 0.78, 0.94 |
+| The least valuable requests are the ones refused | 1.26, 0.85, 0.77, 0.83 | 1.57, 1.14, 0.84, 0.63 | 2.44, 1.43, 0.94, 1.12 |
+| A tight cutoff refuses more; its constant was fitted here | 1.16, 0.82, 0.76, 0.83 | 1.35, 1.06, 0.81, 0.63 | 2.06, 1.30, 0.92, 1.22 |
+| An empty pool will refuse a quarter, who lose their other plan (two seeds) | 1.13 at 0 | 1.17 at 0 | 1.85 at 0 |
+
+A fourth width, and other weights for the wait, changed little. Exact hints removed only part of the error at peak, in one seed.
+
+`BenchmarkAdvice` then ran seeds 201 to 204. Its last two fleets were new.
+
+| Fleet | 0 replicas | 1 | 2 | 3 | 4 |
+|---|---|---|---|---|---|
+| One plan | 0.99 | 1.00 | 1.17 | 1.02 | 0.89 |
+| Peak | 1.26 | 0.74 | 0.84 | 0.85 | 0.84 |
+| Load 0.7 | 1.25 | 0.99 | 0.73 | 0.70 | 0.79 |
+| Load 0.4 | 1.79 | 1.38 | 1.04 | 0.79 | 0.68 |
+| Uneven sizes and values | 1.46 | 0.85 | 0.91 | 0.72 | 0.75 |
+| Batches of 8 | 1.01 | 0.75 | 0.75 | 0.76 | 1.04 |
+
+**The aim is still missed.** At 0, 1, 2 and 4 replicas, 13 of 24 ratios are within 25%, and seven more within 28%. One seed's measured gain varies by 50 to 100 thousand an hour, of 100 to 850.
+
+The new fleet found an old bug, and first had **6.95** at 0 replicas. Its proxies had stated 16 slots on one core, and gone before any call. Each slot was then taken to do a core's declared work. That cell was run again after the fix.
+
+A likely cause of the low figures is not modeled. A request that leaves `deep` for the replica relieves its shard, so at peak a fifth fewer `deep` attempts delivered only 3% less.
