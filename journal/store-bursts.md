@@ -73,3 +73,28 @@ The 33.5% was one stall of the front end for 11 ms, with no collection near. Con
 
 What repeats is a rise of 1% to 4% in the median, or 20 to 80 µs. A profile on a busy machine put 25 µs a request in `ebb.Do`, spread over deciding, signing and metering, with no part over a third.
 So the SDK seems to use about half of the allowance at 5 ms, and a stall of a few milliseconds the rest.
+
+## The unchanged law, measured again
+
+At 2001b1d4, three real pairs of `wide-store` **keep every promise**. p99 is 1.006 times the control's, and 1.071 in the worst pooled window. Harvest is 0.373, against the aim of 0.45.
+**The first pair alone had 1.19 from 2 to 7 s**, and the others 1.05 and 1.06. Its burst was at 6.2 s, when one store used 84% of its core and none was stolen. That points away from stray threads. Reads were not logged.
+
+On Redis, entries are plans for 100 requests and the worst rise in p99. Each two seeds had a VM. In brackets is the front end's longest stall. There was no time for a third pair of each event.
+
+| Case, share and design | Seeds | First | Second |
+|---|---|---|---|
+| Steady, 5%, Ebb | 102, 104 | 24.3, +2.5% | 23.0, +3.0% |
+| | 121, 122 | 22.5, +3.6% | 24.2, +3.2% |
+| A fixed 28 | 111, 112 | 27.7, +3.2% | 27.5, +4.9% |
+| 30 | 111, 112 | 29.7, +4.0% | 29.2, **+14%** (17 ms) |
+| 32 | 111, 112 | 31.7, +8.8% | 31.3, +9.2% |
+| | 121, 122 | 31.2, **+12%** (2 ms) | 30.6, **+14%** (2 ms) |
+| Neighbor, 5%, Ebb | 121, 122 | 6.2, +2.6% | 6.4, +2.9% |
+| Hot shard, 5%, Ebb | 121, 122 | 3.4, +3.4% | 3.9, +2.8% |
+| Doubled cost, 5%, Ebb | 121, 122 | 10.4, +4.2% | 10.9, +3.2% |
+| Steady, 15%, Ebb | 111, 112 | 5.6, +2.1% | 5.2, **+11%** (11 ms) |
+| | 121, 122 | 4.6, +1.6% | 4.9, **+32%** (13 ms) |
+| A fixed 24 | 111, 112 | 23.5, **+22%** (7 ms) | 23.5, **+12%** (2 ms) |
+| Steady, 50%, Ebb | 121, 122 | 0, +4.6% | 0, +2.1% |
+
+At 5% Ebb does 23.5, or 79% of a fixed 30. [The last figure](store-turns.md#on-redis) was 72% with the same law, on other seeds and VMs, so this is not shown to be a gain.
