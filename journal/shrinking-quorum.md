@@ -39,3 +39,4 @@ On four cores of one AMD EPYC VM, with `EBB_TEST_SWEEPS=1`.
 | `-run 'PilotsFlags\|StaleAddress\|MovesIntoOneOfFive\|Kubernetes'` | All pass. |
 | The testers' 33 cases on records and deployment, two cores each | 31 hold. Two cannot test, and [have replacements](tests-changed-for-0.4.md), which pass. A run before the last step found the bug above. |
 | `ebb demo` and the Go guide, as typed | Both run. The demo shared its cores, so its latency verdict was inconclusive. Its other five promises held. |
+| The Python guide | It runs, with the client on `PYTHONPATH`. Its `pip install` is untried, because the machine cannot reach PyPI for the build backend. |
