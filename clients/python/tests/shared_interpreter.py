@@ -1,7 +1,7 @@
 """Prints the p99 of requests that offer a plan, over that of requests that do not, where both only compute.
 
-A request's time is all that was computed during it, plus the median of the thread's other CPU time in such requests.
-The clock alone would not do: a VM's pauses count as CPU time, and one moves p99. cmd/ebb/agent_test.go runs it.
+It counts the thread's CPU time, and takes each request's median of three tries, since a VM's pauses count as CPU time.
+cmd/ebb/agent_test.go runs it.
 """
 
 import asyncio
@@ -10,21 +10,13 @@ import time
 
 import ebb
 
-computed = []  # in seconds
-
 
 async def compute(slices, seconds):
     for _ in range(slices):
         until = time.thread_time() + seconds
         while time.thread_time() < until:
             pass
-        computed.append(seconds)
         await asyncio.sleep(0)
-
-
-def p99(requests):
-    work, other = zip(*requests, strict=True)
-    return statistics.quantiles(work, n=100)[98] + statistics.median(other)
 
 
 async def main():
@@ -36,18 +28,18 @@ async def main():
             await compute(10, 0.0003)
 
     async def serve(n, plans):
-        computed.clear()
         before = time.thread_time()
         await client.do(ebb.Request(user=n), lambda: compute(8 + n % 13, 0.0005), plans)
-        took, work = time.thread_time() - before, sum(computed)
+        took = time.thread_time() - before
         await asyncio.sleep(0.01)
-        return work, took - work
+        return took
 
     n = 0
     while not began.is_set():
         await serve(n := n + 1, {"heavy": heavy})
-    pairs = [(await serve(n, {"heavy": heavy}), await serve(n, {})) for n in range(130)]
-    on, off = map(p99, zip(*pairs, strict=True))
+    tries = [[await serve(n, plans) for n in range(130) for plans in ({"heavy": heavy}, {})] for _ in range(3)]
+    times = [statistics.median(request) for request in zip(*tries, strict=True)]
+    on, off = (statistics.quantiles(times[side::2], n=100)[98] for side in (0, 1))
     print(on / off)
 
 
