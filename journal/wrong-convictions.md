@@ -90,3 +90,9 @@ A cell's trouble now counts for nothing on hosts that are over 70% busy. None of
 Teaching cells the noise of busy hosts would also spare the probes, of about 2 s each. It would make them slower to see real harm, and was not tried.
 
 `full-size-day --hosts 300` still shows another long cut. In one of its three pairs at 9a7a0df, a squeezed host eased in two probes running, and zone c was held back from 29 s to the end. No pair had that at c1910e6, and harvest with latency ignored is 0.533 against 0.605. Whether the plans were to blame was not traced.
+
+## Real starts
+
+`bench/governor/starts ./ebb N` started `steady` 13 times at c1910e6, on a 32-core AMD EPYC VM that ran nothing else.
+The last 11 reached 0.9 of their settled coverage in 16 or 18 s, with no probe. The first two came in the VM's first minutes of load, when it loses time to its hypervisor.
+One lost about 6% of its CPU and had almost no coverage in 34 s. The other, for which a probe reported a loss of 13%, took 28 s.
