@@ -92,6 +92,23 @@ The model that made these changes wrote these rows.
 | Java's conformance case `failed` | The plan threw, where it had returned null. It returns null again, which Java had begun to serve, and `ClientTest` covers both. |
 | Go's conformance case `impatient` | It cancelled its call by a timer, and passed if that was slow. Now it gives up once the gate has the call, which then succeeds. |
 
-`TestAWrongCutForMildTroubleIsOverIn45Seconds` is new, and its author dropped its case of failing baselines. Nobody reviewed that.
+`TestAWrongCutForMildTroubleIsOverIn45Seconds` is new, and its author dropped its case of failing baselines.
 
-`TestACapBindsAPlanThatCallsNoGate` waited for one caller of 17 to be capped, and failed once while 134 replies of the others were. It now waits for any. Its load and limits are unchanged, and nobody reviewed this.
+`TestACapBindsAPlanThatCallsNoGate` waited for one caller of 17 to be capped, and failed once while 134 replies of the others were. It now waits for any. Its load and limits are unchanged. Both tests are judged below.
+
+## From 5732fd21 to 054ba886
+
+The reviewer was a model, and wrote none of these changes. Where in doubt, it broke a copy of the product. *Read* means judged from the code.
+
+| Test or check | Verdict |
+|---|---|
+| `TestACapBindsAPlanThatCallsNoGate` | **Weaker, and nearly empty before.** A reply is capped before any plan runs, so it compared no times in 9 cases of 9, against 8 of 9 before c1910e6d. Both forms pass with a cap 1,000 times higher. It should take 100 more runs, not 20. The product then passes 18 of 18, and a cap 1.5 times higher fails 9 of 9. |
+| `TestAWrongCutForMildTroubleIsOverIn45Seconds` | **Weaker, and the old check fails.** It is an older test renamed, less its case of failing baselines. There the plans take 88 to 225 s to return in full, not 45. That is [a chosen trade](wrong-convictions.md). |
+| `TestAPythonPlanLeavesBaselineItsInterpreter` | **Weaker at f503968a, and put back.** With 5 ms of overhead on a fifth of requests it gave 1.00, where the old form gave 1.43. Its median of three tries now fails that (1.48) and unrationed plans (1.35). It still misses rare, random delays. |
+| `TestAReplicaThatReadsNothingCostsNoRequestAndNoMemory` | As strict, without the background load. Both forms fail if sent frames are kept. Neither notices if the queues' byte limits are lifted. |
+| Conformance cases `impatient` (Go) and `failed` (Java) | Stricter. The first fails if a cancelled call counts as done. The second was *read*. |
+| Python's test of idle queue workers | Rightly gone. The rule that it tested served a plan that had timed out halfway. Its replacement is stricter. |
+| The two tests of a cell's cutoff, the widths with no hints, the backlog of half a million, a copied folder | Stricter. *Read.* |
+| Wrong callers, a repeated change, a 404's metrics, a release's export, the end of a zone's loan | As strict on answers. *Read.* They now wait for a connection, a leader or a count, so they allow more time. |
+| `TestStoppedCLosesEverythingWithoutTheFloor`, and new signatures in `policy`, `ledger`, `link`, `proxy` and `client` | As strict. *Read.* No limit moved. |
+| `.ci/run` | Every package still runs with and without the race detector. *Read.* Fewer tests run at once, so chance overload is tried less. |
