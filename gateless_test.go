@@ -118,7 +118,7 @@ func TestACapBindsAPlanThatCallsNoGate(t *testing.T) {
 				t.Fatalf("no reply was capped; the client has counted %+v", f.client.Stats().Requests)
 			}
 			var times []time.Time
-			for range len(runs) + perSecond {
+			for range len(runs) + 5*perSecond {
 				times = append(times, <-runs)
 			}
 			slices.SortFunc(times, time.Time.Compare)

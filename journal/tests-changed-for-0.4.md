@@ -102,7 +102,7 @@ The reviewer was a model, and wrote none of these changes. Where in doubt, it br
 
 | Test or check | Verdict |
 |---|---|
-| `TestACapBindsAPlanThatCallsNoGate` | **Weaker, and nearly empty before.** A reply is capped before any plan runs, so it compared no times in 9 cases of 9, against 8 of 9 before c1910e6d. Both forms pass with a cap 1,000 times higher. It should take 100 more runs, not 20. The product then passes 18 of 18, and a cap 1.5 times higher fails 9 of 9. |
+| `TestACapBindsAPlanThatCallsNoGate` | **Weaker, and nearly empty before.** A reply is capped before any plan runs, so it compared no times in 9 cases of 9, against 8 of 9 before c1910e6d. Both forms pass with a cap 1,000 times higher. It now takes 100 more runs, not 20. The product passes 18 of 18, and a cap 1.5 times higher fails 9 of 9. |
 | `TestAWrongCutForMildTroubleIsOverIn45Seconds` | **Weaker, and the old check fails.** It is an older test renamed, less its case of failing baselines. There the plans take 88 to 225 s to return in full, not 45. That is [a chosen trade](wrong-convictions.md). |
 | `TestAPythonPlanLeavesBaselineItsInterpreter` | **Weaker at f503968a, and put back.** With 5 ms of overhead on a fifth of requests it gave 1.00, where the old form gave 1.43. Its median of three tries now fails that (1.48) and unrationed plans (1.35). It still misses rare, random delays. |
 | `TestAReplicaThatReadsNothingCostsNoRequestAndNoMemory` | As strict, without the background load. Both forms fail if sent frames are kept. Neither notices if the queues' byte limits are lifted. |
