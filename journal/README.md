@@ -169,3 +169,4 @@ One file for each design decision: the problem, what was tried, and what failed.
 - [What the demo's one pair can show](what-one-pair-shows.md)
 - [What the checker trusts, and how runs are recorded](what-the-checker-trusts.md)
 - [The fault check, midway through 0.4](fault-check-during-0.4.md)
+- [The last check of 0.4, and what was left out](last-check-of-0.4.md)

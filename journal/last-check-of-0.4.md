@@ -1,0 +1,33 @@
+# The last check of 0.4
+
+A tester, a model that wrote none of the code, recorded what Go and Python clients sent and got under load, and checked that with a checker of its own. **It found no breach in ten runs.** The checker caught 15 of 15 doctored records.
+
+These counts are of the four runs at 8c62f6c. They had three zones, and three, five or split-role servers. Servers, agents and whole zones met 187 kills, 201 pauses, 44 cut links, 8 empty disks and 9 old ones.
+Three more runs were of 8a0b7fe, which has the last change to the product, and three of 8f072b5.
+
+| Promise | Evidence |
+|---|---|
+| No failures | 712,765 replies: 398,143 from Go, 159,243 from Python's threads and 155,379 from asyncio. Fourteen requests died inside killed clients. |
+| Purity | 316,593 enhanced replies and 394,123 baselines were computed again. |
+| Decay | 190 cases, of which the slowest took 4.37 s. |
+| Durability | Each of 539,901 acknowledged outcomes was kept once. |
+| Fresh reads | 128 exports, 9 of them just after a lost disk. |
+| The cap | The fullest of 41,483 sliding seconds drew 0.97 of it. |
+| Stop | 11 stops of everything, 10 of a plan and 3 of a zone. They awaited 24 handlers that ignored their cancellation. |
+| A reply is held at most 5 ms past its cutoff | **Not shown**, on a loaded machine. 263 replies were later. All 36 that were over 20 ms late came with a stall of their process. |
+
+Before those runs, the tester twice loosened its rule on holds, after it had flagged 8 replies. It had allowed no wait where no plan ran, but the promise allows one until the cutoff. Nobody reviewed that.
+One of those was a `holdout` reply that waited 94 ms for a paused relay.
+
+The check left out p99, scale, Java, the proxy, the front, stores, TLS, power loss, damaged disks, clock steps, replacing a member, backups, prunes, upgrades and estimates.
+
+## The guides
+
+Another model followed the guides from a fresh clone of 8003c35. Those for Go, Python and Java, and making and importing a cluster, worked. It could reach neither PyPI nor Maven Central, so it used `PYTHONPATH` and `clients/java/build`. CI installs the Python wheel with pip.
+It found [partial asyncio plans that were served](a-plan-takes-every-step.md#no-cancelling), which is fixed, and that an import leaves costs behind, which is not. On a machine with more work than cores, its one `ebb demo` had timeouts, half of them before any extra work.
+
+## What was left out
+
+- `full-size-day`, `steady` and `deep-rich` at 3,000 simulated hosts on the last code, and 3,000 timed hosts on real sockets.
+- Three pairs against the peers, the comparison on grpc-go, and alternation with the first working version.
+- Tests that reach four stated limits: 16,384 connections, 100,000 rows of a report, 128 sets of weights and 4 GiB of log.
