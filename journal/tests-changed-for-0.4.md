@@ -112,3 +112,5 @@ The reviewer was a model, and wrote none of these changes. Where in doubt, it br
 | Wrong callers, a repeated change, a 404's metrics, a release's export, the end of a zone's loan | As strict on answers. *Read.* They now wait for a connection, a leader or a count, so they allow more time. |
 | `TestStoppedCLosesEverythingWithoutTheFloor`, and new signatures in `policy`, `ledger`, `link`, `proxy` and `client` | As strict. *Read.* No limit moved. |
 | `.ci/run` | Every package still runs with and without the race detector. *Read.* Fewer tests run at once, so chance overload is tried less. |
+
+Since then, the tests of `internal/client/cores` use at most four cores, with the same checks. Under the race detector they once spun on 32 for two minutes. Nobody reviewed that.

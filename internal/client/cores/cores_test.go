@@ -8,6 +8,12 @@ import (
 	"time"
 )
 
+// The tests spin on every core that they have, which would starve other packages' tests on a large machine.
+func TestMain(m *testing.M) {
+	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 4))
+	m.Run()
+}
+
 func TestATurnGetsNoCoreWhileOthersWantThemAll(t *testing.T) {
 	turn, err := Take(t.Context())
 	if err != nil {
