@@ -92,3 +92,5 @@ The code of 9a7a0df. [The shorter cutoff](a-window-that-spans-a-fall.md) costs u
 `go test ./lab/sim -run xx -bench HealthyStarts -benchtime 600x` had no start held back, and 2 low.
 
 Single pairs of `big-hosts`, of `full-size-day` at 3,000 hosts, and of `steady` and `deep-rich` with `--hosts 3000 --form-cells --duration 50` were stopped after 28 to 55 minutes of CPU each. So this code has no score for them.
+
+At 4ead99a, one pair of `big-hosts` kept every promise, with a harvest of 0.751 against a target of 0.85. Three pairs of `full-size-day --hosts 300` still broke the window of the zone's crash (1.44%), and gave 0.496, 0.591 and 0.606 with latency ignored.

@@ -26,6 +26,19 @@ The check left out p99, scale, Java, the proxy, the front, stores, TLS, power lo
 Another model followed the guides from a fresh clone of 8003c35. Those for Go, Python and Java, and making and importing a cluster, worked. It could reach neither PyPI nor Maven Central, so it used `PYTHONPATH` and `clients/java/build`. CI installs the Python wheel with pip.
 It found [partial asyncio plans that were served](a-plan-takes-every-step.md#no-cancelling), which is fixed, and that an import leaves costs behind, which is not. On a machine with more work than cores, its one `ebb demo` had timeouts, half of them before any extra work.
 
+## The outside cases
+
+At 08044a7, all 13 repro scripts pass, and 141 of the 153 cases hold. These are the others:
+
+| Case | Result | Why |
+|---|---|---|
+| `front-mixes-one-feed`, `yield-across-groups`, `dispatcher-ignores-zone` | Show their bug | They use the old way in, a gate's first seconds, or no stated zone. [Other tests](tests-changed-for-0.4.md#outside-cases-that-no-longer-run-as-written) replace them. |
+| `front-takes-cross-site-writes` | Shows its bug | It looks for a sentence of the manual, which a rewrite had changed. It holds with that wording back. The product did not change. |
+| `bootstrap-founds-second-group`, `pod-sees-whole-node`, `upgrade-order-not-kept`, `rollback-forgets-cost`, `extra-cut-short-served-enhanced` | Could not test | Their triggers are gone, and other tests replace them. |
+| `explain-misses-empty-cell` | Could not test | The empty cell still found a host, probably by borrowing it. |
+| `one-outlier-brings-harmful-plan-back` | Could not test | Its harmful plan was not withdrawn in the time that it allows. The cause was not traced. |
+| `python-recorder-dead-after-fork` | Could not test | It needs the package requests, and holds with it. |
+
 ## What was left out
 
 - `full-size-day`, `steady` and `deep-rich` at 3,000 simulated hosts on the last code, and 3,000 timed hosts on real sockets.
