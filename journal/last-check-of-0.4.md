@@ -26,6 +26,12 @@ The check left out p99, scale, Java, the proxy, the front, stores, TLS, power lo
 Another model followed the guides from a fresh clone of 8003c35. Those for Go, Python and Java, and making and importing a cluster, worked. It could reach neither PyPI nor Maven Central, so it used `PYTHONPATH` and `clients/java/build`. CI installs the Python wheel with pip.
 It found [partial asyncio plans that were served](a-plan-takes-every-step.md#no-cancelling), which is fixed, and that an import leaves costs behind, which is not. On a machine with more work than cores, its one `ebb demo` had timeouts, half of them before any extra work.
 
+## Real processes
+
+[The latest rows](../docs/harvest.md#real-processes) are of 670a35a. Afterwards only the Python client and a help text changed.
+The one pair of `synchronized-raise` had 1.30% of a window's baseline replies over the limit, which is within chance.
+One run of the recommender with `--side-call-ms 0` had a p99 ratio of 0.93 while ramping up, with 96% of requests `starved`. Its later phases were not kept.
+
 ## The outside cases
 
 At 08044a7, all 13 repro scripts pass, and 141 of the 153 cases hold. These are the others:
@@ -41,6 +47,7 @@ At 08044a7, all 13 repro scripts pass, and 141 of the 153 cases hold. These are 
 
 ## What was left out
 
+- Getting a cold `taskset -c 0-1 go test ./...` back under 300 s. It passes in 333 s, most of it compiling and linking.
 - `full-size-day`, `steady` and `deep-rich` at 3,000 simulated hosts on the last code, and 3,000 timed hosts on real sockets.
 - Three pairs against the peers, the comparison on grpc-go, and alternation with the first working version.
 - Tests that reach four stated limits: 16,384 connections, 100,000 rows of a report, 128 sets of weights and 4 GiB of log.
