@@ -150,7 +150,9 @@ type Location struct {
 	// The cluster's id, as far as this server knows it.
 	Cluster string `protobuf:"bytes,10,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	// The addresses at which the ledger has or has had a seat.
-	LedgerHeld    []string `protobuf:"bytes,11,rep,name=ledger_held,json=ledgerHeld,proto3" json:"ledger_held,omitempty"`
+	LedgerHeld []string `protobuf:"bytes,11,rep,name=ledger_held,json=ledgerHeld,proto3" json:"ledger_held,omitempty"`
+	// A command that has several addresses must be given the id.
+	RequiresId    bool `protobuf:"varint,12,opt,name=requires_id,json=requiresId,proto3" json:"requires_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -262,6 +264,13 @@ func (x *Location) GetLedgerHeld() []string {
 	return nil
 }
 
+func (x *Location) GetRequiresId() bool {
+	if x != nil {
+		return x.RequiresId
+	}
+	return false
+}
+
 type BequeathRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -306,6 +315,7 @@ type Bequest struct {
 	// The key that tokens are signed with.
 	Key           []byte             `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
 	Withdrawals   []*SavedWithdrawal `protobuf:"bytes,4,rep,name=withdrawals,proto3" json:"withdrawals,omitempty"`
+	Costs         []*PlanCost        `protobuf:"bytes,5,rep,name=costs,proto3" json:"costs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -368,11 +378,19 @@ func (x *Bequest) GetWithdrawals() []*SavedWithdrawal {
 	return nil
 }
 
+func (x *Bequest) GetCosts() []*PlanCost {
+	if x != nil {
+		return x.Costs
+	}
+	return nil
+}
+
 type InheritRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Withdrawals []*SavedWithdrawal     `protobuf:"bytes,1,rep,name=withdrawals,proto3" json:"withdrawals,omitempty"`
 	// The other cluster's signing key, if this one is to hash users as that one did.
-	UserKey       []byte `protobuf:"bytes,2,opt,name=user_key,json=userKey,proto3" json:"user_key,omitempty"`
+	UserKey       []byte      `protobuf:"bytes,2,opt,name=user_key,json=userKey,proto3" json:"user_key,omitempty"`
+	Costs         []*PlanCost `protobuf:"bytes,3,rep,name=costs,proto3" json:"costs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -417,6 +435,13 @@ func (x *InheritRequest) GetWithdrawals() []*SavedWithdrawal {
 func (x *InheritRequest) GetUserKey() []byte {
 	if x != nil {
 		return x.UserKey
+	}
+	return nil
+}
+
+func (x *InheritRequest) GetCosts() []*PlanCost {
+	if x != nil {
+		return x.Costs
 	}
 	return nil
 }
@@ -1826,7 +1851,7 @@ var File_ebb_v1_admin_proto protoreflect.FileDescriptor
 const file_ebb_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x12ebb/v1/admin.proto\x12\x06ebb.v1\x1a\x13ebb/v1/status.proto\"\x0f\n" +
-	"\rLocateRequest\"\x93\x03\n" +
+	"\rLocateRequest\"\xb4\x03\n" +
 	"\bLocation\x12\x14\n" +
 	"\x05roles\x18\x01 \x03(\tR\x05roles\x12 \n" +
 	"\vcontrollers\x18\x02 \x03(\tR\vcontrollers\x12\x18\n" +
@@ -1840,16 +1865,20 @@ const file_ebb_v1_admin_proto_rawDesc = "" +
 	"\acluster\x18\n" +
 	" \x01(\tR\acluster\x12\x1f\n" +
 	"\vledger_held\x18\v \x03(\tR\n" +
-	"ledgerHeld\"\x11\n" +
-	"\x0fBequeathRequest\"\x9c\x01\n" +
+	"ledgerHeld\x12\x1f\n" +
+	"\vrequires_id\x18\f \x01(\bR\n" +
+	"requiresId\"\x11\n" +
+	"\x0fBequeathRequest\"\xc4\x01\n" +
 	"\aBequest\x12,\n" +
 	"\bcontrols\x18\x01 \x01(\v2\x10.ebb.v1.ControlsR\bcontrols\x12\x16\n" +
 	"\x06config\x18\x02 \x01(\fR\x06config\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\fR\x03key\x129\n" +
-	"\vwithdrawals\x18\x04 \x03(\v2\x17.ebb.v1.SavedWithdrawalR\vwithdrawals\"f\n" +
+	"\vwithdrawals\x18\x04 \x03(\v2\x17.ebb.v1.SavedWithdrawalR\vwithdrawals\x12&\n" +
+	"\x05costs\x18\x05 \x03(\v2\x10.ebb.v1.PlanCostR\x05costs\"\x8e\x01\n" +
 	"\x0eInheritRequest\x129\n" +
 	"\vwithdrawals\x18\x01 \x03(\v2\x17.ebb.v1.SavedWithdrawalR\vwithdrawals\x12\x19\n" +
-	"\buser_key\x18\x02 \x01(\fR\auserKey\"\x11\n" +
+	"\buser_key\x18\x02 \x01(\fR\auserKey\x12&\n" +
+	"\x05costs\x18\x03 \x03(\v2\x10.ebb.v1.PlanCostR\x05costs\"\x11\n" +
 	"\x0fInheritResponse\"0\n" +
 	"\x14ClusterStatusRequest\x12\x18\n" +
 	"\aservice\x18( \x01(\tR\aservice\"\xa2\x04\n" +
@@ -2028,54 +2057,57 @@ var file_ebb_v1_admin_proto_goTypes = []any{
 	nil,                          // 24: ebb.v1.ClusterStatus.GrantedEntry
 	nil,                          // 25: ebb.v1.ServiceStatus.PortionsEntry
 	(*SavedWithdrawal)(nil),      // 26: ebb.v1.SavedWithdrawal
-	(*PolicyStatus)(nil),         // 27: ebb.v1.PolicyStatus
-	(*PolicyState)(nil),          // 28: ebb.v1.PolicyState
-	(*Explanation)(nil),          // 29: ebb.v1.Explanation
+	(*PlanCost)(nil),             // 27: ebb.v1.PlanCost
+	(*PolicyStatus)(nil),         // 28: ebb.v1.PolicyStatus
+	(*PolicyState)(nil),          // 29: ebb.v1.PolicyState
+	(*Explanation)(nil),          // 30: ebb.v1.Explanation
 }
 var file_ebb_v1_admin_proto_depIdxs = []int32{
 	11, // 0: ebb.v1.Bequest.controls:type_name -> ebb.v1.Controls
 	26, // 1: ebb.v1.Bequest.withdrawals:type_name -> ebb.v1.SavedWithdrawal
-	26, // 2: ebb.v1.InheritRequest.withdrawals:type_name -> ebb.v1.SavedWithdrawal
-	11, // 3: ebb.v1.ClusterStatus.controls:type_name -> ebb.v1.Controls
-	27, // 4: ebb.v1.ClusterStatus.policy:type_name -> ebb.v1.PolicyStatus
-	24, // 5: ebb.v1.ClusterStatus.granted:type_name -> ebb.v1.ClusterStatus.GrantedEntry
-	10, // 6: ebb.v1.ClusterStatus.zones:type_name -> ebb.v1.ZoneStatus
-	9,  // 7: ebb.v1.ClusterStatus.services:type_name -> ebb.v1.ServiceStatus
-	25, // 8: ebb.v1.ServiceStatus.portions:type_name -> ebb.v1.ServiceStatus.PortionsEntry
-	15, // 9: ebb.v1.Controls.stop:type_name -> ebb.v1.LoggedChange
-	15, // 10: ebb.v1.Controls.scoped:type_name -> ebb.v1.LoggedChange
-	0,  // 11: ebb.v1.ChangeRequest.kind:type_name -> ebb.v1.ChangeKind
-	15, // 12: ebb.v1.ChangeResponse.change:type_name -> ebb.v1.LoggedChange
-	11, // 13: ebb.v1.ChangeResponse.controls:type_name -> ebb.v1.Controls
-	0,  // 14: ebb.v1.LoggedChange.kind:type_name -> ebb.v1.ChangeKind
-	18, // 15: ebb.v1.Confirmation.overrunning:type_name -> ebb.v1.OverrunningGate
-	15, // 16: ebb.v1.HistoryResponse.changes:type_name -> ebb.v1.LoggedChange
-	13, // 17: ebb.v1.ControllerCommand.change:type_name -> ebb.v1.ChangeRequest
-	28, // 18: ebb.v1.ControllerCommand.save:type_name -> ebb.v1.PolicyState
-	11, // 19: ebb.v1.ControllerState.controls:type_name -> ebb.v1.Controls
-	1,  // 20: ebb.v1.Admin.Locate:input_type -> ebb.v1.LocateRequest
-	7,  // 21: ebb.v1.Admin.Status:input_type -> ebb.v1.ClusterStatusRequest
-	12, // 22: ebb.v1.Admin.Explain:input_type -> ebb.v1.ExplainRequest
-	13, // 23: ebb.v1.Admin.Change:input_type -> ebb.v1.ChangeRequest
-	16, // 24: ebb.v1.Admin.Confirm:input_type -> ebb.v1.ConfirmRequest
-	19, // 25: ebb.v1.Admin.GetConfig:input_type -> ebb.v1.GetConfigRequest
-	20, // 26: ebb.v1.Admin.History:input_type -> ebb.v1.HistoryRequest
-	3,  // 27: ebb.v1.Admin.Bequeath:input_type -> ebb.v1.BequeathRequest
-	5,  // 28: ebb.v1.Admin.Inherit:input_type -> ebb.v1.InheritRequest
-	2,  // 29: ebb.v1.Admin.Locate:output_type -> ebb.v1.Location
-	8,  // 30: ebb.v1.Admin.Status:output_type -> ebb.v1.ClusterStatus
-	29, // 31: ebb.v1.Admin.Explain:output_type -> ebb.v1.Explanation
-	14, // 32: ebb.v1.Admin.Change:output_type -> ebb.v1.ChangeResponse
-	17, // 33: ebb.v1.Admin.Confirm:output_type -> ebb.v1.Confirmation
-	15, // 34: ebb.v1.Admin.GetConfig:output_type -> ebb.v1.LoggedChange
-	21, // 35: ebb.v1.Admin.History:output_type -> ebb.v1.HistoryResponse
-	4,  // 36: ebb.v1.Admin.Bequeath:output_type -> ebb.v1.Bequest
-	6,  // 37: ebb.v1.Admin.Inherit:output_type -> ebb.v1.InheritResponse
-	29, // [29:38] is the sub-list for method output_type
-	20, // [20:29] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	27, // 2: ebb.v1.Bequest.costs:type_name -> ebb.v1.PlanCost
+	26, // 3: ebb.v1.InheritRequest.withdrawals:type_name -> ebb.v1.SavedWithdrawal
+	27, // 4: ebb.v1.InheritRequest.costs:type_name -> ebb.v1.PlanCost
+	11, // 5: ebb.v1.ClusterStatus.controls:type_name -> ebb.v1.Controls
+	28, // 6: ebb.v1.ClusterStatus.policy:type_name -> ebb.v1.PolicyStatus
+	24, // 7: ebb.v1.ClusterStatus.granted:type_name -> ebb.v1.ClusterStatus.GrantedEntry
+	10, // 8: ebb.v1.ClusterStatus.zones:type_name -> ebb.v1.ZoneStatus
+	9,  // 9: ebb.v1.ClusterStatus.services:type_name -> ebb.v1.ServiceStatus
+	25, // 10: ebb.v1.ServiceStatus.portions:type_name -> ebb.v1.ServiceStatus.PortionsEntry
+	15, // 11: ebb.v1.Controls.stop:type_name -> ebb.v1.LoggedChange
+	15, // 12: ebb.v1.Controls.scoped:type_name -> ebb.v1.LoggedChange
+	0,  // 13: ebb.v1.ChangeRequest.kind:type_name -> ebb.v1.ChangeKind
+	15, // 14: ebb.v1.ChangeResponse.change:type_name -> ebb.v1.LoggedChange
+	11, // 15: ebb.v1.ChangeResponse.controls:type_name -> ebb.v1.Controls
+	0,  // 16: ebb.v1.LoggedChange.kind:type_name -> ebb.v1.ChangeKind
+	18, // 17: ebb.v1.Confirmation.overrunning:type_name -> ebb.v1.OverrunningGate
+	15, // 18: ebb.v1.HistoryResponse.changes:type_name -> ebb.v1.LoggedChange
+	13, // 19: ebb.v1.ControllerCommand.change:type_name -> ebb.v1.ChangeRequest
+	29, // 20: ebb.v1.ControllerCommand.save:type_name -> ebb.v1.PolicyState
+	11, // 21: ebb.v1.ControllerState.controls:type_name -> ebb.v1.Controls
+	1,  // 22: ebb.v1.Admin.Locate:input_type -> ebb.v1.LocateRequest
+	7,  // 23: ebb.v1.Admin.Status:input_type -> ebb.v1.ClusterStatusRequest
+	12, // 24: ebb.v1.Admin.Explain:input_type -> ebb.v1.ExplainRequest
+	13, // 25: ebb.v1.Admin.Change:input_type -> ebb.v1.ChangeRequest
+	16, // 26: ebb.v1.Admin.Confirm:input_type -> ebb.v1.ConfirmRequest
+	19, // 27: ebb.v1.Admin.GetConfig:input_type -> ebb.v1.GetConfigRequest
+	20, // 28: ebb.v1.Admin.History:input_type -> ebb.v1.HistoryRequest
+	3,  // 29: ebb.v1.Admin.Bequeath:input_type -> ebb.v1.BequeathRequest
+	5,  // 30: ebb.v1.Admin.Inherit:input_type -> ebb.v1.InheritRequest
+	2,  // 31: ebb.v1.Admin.Locate:output_type -> ebb.v1.Location
+	8,  // 32: ebb.v1.Admin.Status:output_type -> ebb.v1.ClusterStatus
+	30, // 33: ebb.v1.Admin.Explain:output_type -> ebb.v1.Explanation
+	14, // 34: ebb.v1.Admin.Change:output_type -> ebb.v1.ChangeResponse
+	17, // 35: ebb.v1.Admin.Confirm:output_type -> ebb.v1.Confirmation
+	15, // 36: ebb.v1.Admin.GetConfig:output_type -> ebb.v1.LoggedChange
+	21, // 37: ebb.v1.Admin.History:output_type -> ebb.v1.HistoryResponse
+	4,  // 38: ebb.v1.Admin.Bequeath:output_type -> ebb.v1.Bequest
+	6,  // 39: ebb.v1.Admin.Inherit:output_type -> ebb.v1.InheritResponse
+	31, // [31:40] is the sub-list for method output_type
+	22, // [22:31] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_admin_proto_init() }

@@ -50,7 +50,7 @@ type AdminClient interface {
 	History(ctx context.Context, in *HistoryRequest, opts ...grpc.CallOption) (*HistoryResponse, error)
 	// Bequeath gives an import what the controllers hold. It answers on a retired cluster too. Role: operator.
 	Bequeath(ctx context.Context, in *BequeathRequest, opts ...grpc.CallOption) (*Bequest, error)
-	// Inherit adds another cluster's withdrawals, and returns once a majority has synced them. Role: operator.
+	// Inherit adds another cluster's withdrawals and costs, and returns once a majority has synced them. Role: operator.
 	Inherit(ctx context.Context, in *InheritRequest, opts ...grpc.CallOption) (*InheritResponse, error)
 }
 
@@ -172,7 +172,7 @@ type AdminServer interface {
 	History(context.Context, *HistoryRequest) (*HistoryResponse, error)
 	// Bequeath gives an import what the controllers hold. It answers on a retired cluster too. Role: operator.
 	Bequeath(context.Context, *BequeathRequest) (*Bequest, error)
-	// Inherit adds another cluster's withdrawals, and returns once a majority has synced them. Role: operator.
+	// Inherit adds another cluster's withdrawals and costs, and returns once a majority has synced them. Role: operator.
 	Inherit(context.Context, *InheritRequest) (*InheritResponse, error)
 	mustEmbedUnimplementedAdminServer()
 }

@@ -479,7 +479,9 @@ type QuorumRoster struct {
 	// The latest addresses that have lost their seats. Version 0.2 kept none.
 	Former []string `protobuf:"bytes,3,rep,name=former,proto3" json:"former,omitempty"`
 	// The id of the cluster that this one was imported into. No proposal takes effect once it is set.
-	Successor     string `protobuf:"bytes,6,opt,name=successor,proto3" json:"successor,omitempty"`
+	Successor string `protobuf:"bytes,6,opt,name=successor,proto3" json:"successor,omitempty"`
+	// Every member has been given the cluster's id, so no server may go without it any more.
+	RequiresId    bool `protobuf:"varint,7,opt,name=requires_id,json=requiresId,proto3" json:"requires_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -542,6 +544,13 @@ func (x *QuorumRoster) GetSuccessor() string {
 	return ""
 }
 
+func (x *QuorumRoster) GetRequiresId() bool {
+	if x != nil {
+		return x.RequiresId
+	}
+	return false
+}
+
 type QuorumStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Addr  string                 `protobuf:"bytes,1,opt,name=addr,proto3" json:"addr,omitempty"`
@@ -578,7 +587,9 @@ type QuorumStatus struct {
 	// From a leader: the addresses whose seats it is changing, or may be.
 	Reseating []string `protobuf:"bytes,21,rep,name=reseating,proto3" json:"reseating,omitempty"`
 	// The node obeys QuorumRoster.successor. Version 0.3 does not.
-	CanRetire     bool `protobuf:"varint,30,opt,name=can_retire,json=canRetire,proto3" json:"can_retire,omitempty"`
+	CanRetire bool `protobuf:"varint,30,opt,name=can_retire,json=canRetire,proto3" json:"can_retire,omitempty"`
+	// The node was started with its cluster's id.
+	GivenId       bool `protobuf:"varint,31,opt,name=given_id,json=givenId,proto3" json:"given_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -763,6 +774,13 @@ func (x *QuorumStatus) GetReseating() []string {
 func (x *QuorumStatus) GetCanRetire() bool {
 	if x != nil {
 		return x.CanRetire
+	}
+	return false
+}
+
+func (x *QuorumStatus) GetGivenId() bool {
+	if x != nil {
+		return x.GivenId
 	}
 	return false
 }
@@ -1474,6 +1492,7 @@ type QuorumRosterChange struct {
 	BaseVersion   uint64        `protobuf:"varint,1,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
 	Seats         []*QuorumSeat `protobuf:"bytes,2,rep,name=seats,proto3" json:"seats,omitempty"`
 	Successor     string        `protobuf:"bytes,4,opt,name=successor,proto3" json:"successor,omitempty"`
+	RequiresId    bool          `protobuf:"varint,5,opt,name=requires_id,json=requiresId,proto3" json:"requires_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1529,6 +1548,13 @@ func (x *QuorumRosterChange) GetSuccessor() string {
 	return ""
 }
 
+func (x *QuorumRosterChange) GetRequiresId() bool {
+	if x != nil {
+		return x.RequiresId
+	}
+	return false
+}
+
 var File_ebb_v1_quorum_proto protoreflect.FileDescriptor
 
 const file_ebb_v1_quorum_proto_rawDesc = "" +
@@ -1556,12 +1582,14 @@ const file_ebb_v1_quorum_proto_rawDesc = "" +
 	"QuorumSeat\x12\x12\n" +
 	"\x04addr\x18\x01 \x01(\tR\x04addr\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x14\n" +
-	"\x05voter\x18\x03 \x01(\bR\x05voter\"\x94\x01\n" +
+	"\x05voter\x18\x03 \x01(\bR\x05voter\"\xb5\x01\n" +
 	"\fQuorumRoster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12(\n" +
 	"\x05seats\x18\x02 \x03(\v2\x12.ebb.v1.QuorumSeatR\x05seats\x12\x16\n" +
 	"\x06former\x18\x03 \x03(\tR\x06former\x12\x1c\n" +
-	"\tsuccessor\x18\x06 \x01(\tR\tsuccessorJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xde\x05\n" +
+	"\tsuccessor\x18\x06 \x01(\tR\tsuccessor\x12\x1f\n" +
+	"\vrequires_id\x18\a \x01(\bR\n" +
+	"requiresIdJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xf9\x05\n" +
 	"\fQuorumStatus\x12\x12\n" +
 	"\x04addr\x18\x01 \x01(\tR\x04addr\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x0e\n" +
@@ -1588,7 +1616,8 @@ const file_ebb_v1_quorum_proto_rawDesc = "" +
 	"\async_ms\x18\x14 \x01(\x04R\x06syncMs\x12\x1c\n" +
 	"\treseating\x18\x15 \x03(\tR\treseating\x12\x1d\n" +
 	"\n" +
-	"can_retire\x18\x1e \x01(\bR\tcanRetireB\x10\n" +
+	"can_retire\x18\x1e \x01(\bR\tcanRetire\x12\x19\n" +
+	"\bgiven_id\x18\x1f \x01(\bR\agivenIdB\x10\n" +
 	"\x0e_flushed_index\":\n" +
 	"\x0eQuorumPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
@@ -1649,11 +1678,13 @@ const file_ebb_v1_quorum_proto_rawDesc = "" +
 	"\rQuorumApplied\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12,\n" +
-	"\x06roster\x18\x03 \x01(\v2\x14.ebb.v1.QuorumRosterR\x06roster\"\x85\x01\n" +
+	"\x06roster\x18\x03 \x01(\v2\x14.ebb.v1.QuorumRosterR\x06roster\"\xa6\x01\n" +
 	"\x12QuorumRosterChange\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12(\n" +
 	"\x05seats\x18\x02 \x03(\v2\x12.ebb.v1.QuorumSeatR\x05seats\x12\x1c\n" +
-	"\tsuccessor\x18\x04 \x01(\tR\tsuccessorJ\x04\b\x03\x10\x04*\xfe\x01\n" +
+	"\tsuccessor\x18\x04 \x01(\tR\tsuccessor\x12\x1f\n" +
+	"\vrequires_id\x18\x05 \x01(\bR\n" +
+	"requiresIdJ\x04\b\x03\x10\x04*\xfe\x01\n" +
 	"\vQuorumState\x12\x1c\n" +
 	"\x18QUORUM_STATE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12QUORUM_STATE_EMPTY\x10\x01\x12\x19\n" +

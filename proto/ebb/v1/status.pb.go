@@ -2355,7 +2355,9 @@ type SavedPlan struct {
 	// How many runs a second the front ends have been tested under.
 	TestedRuns float64 `protobuf:"fixed64,17,opt,name=tested_runs,json=testedRuns,proto3" json:"tested_runs,omitempty"`
 	// The most attempts a second since baselines failed, or 0. It is read, and no longer written.
-	Bound         float64 `protobuf:"fixed64,19,opt,name=bound,proto3" json:"bound,omitempty"`
+	Bound float64 `protobuf:"fixed64,19,opt,name=bound,proto3" json:"bound,omitempty"`
+	// The parts of the totals above that came from other clusters.
+	Imported      []*PlanCost `protobuf:"bytes,30,rep,name=imported,proto3" json:"imported,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2460,6 +2462,107 @@ func (x *SavedPlan) GetBound() float64 {
 	return 0
 }
 
+func (x *SavedPlan) GetImported() []*PlanCost {
+	if x != nil {
+		return x.Imported
+	}
+	return nil
+}
+
+// PlanCost is what a version of a plan has cost in one cluster.
+type PlanCost struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Name             string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Version          string                 `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"`
+	CpuSeconds       float64                `protobuf:"fixed64,3,opt,name=cpu_seconds,json=cpuSeconds,proto3" json:"cpu_seconds,omitempty"`
+	DeliveredSeconds float64                `protobuf:"fixed64,4,opt,name=delivered_seconds,json=deliveredSeconds,proto3" json:"delivered_seconds,omitempty"`
+	Cost             float64                `protobuf:"fixed64,5,opt,name=cost,proto3" json:"cost,omitempty"`
+	EnhancedReplies  *uint64                `protobuf:"varint,6,opt,name=enhanced_replies,json=enhancedReplies,proto3,oneof" json:"enhanced_replies,omitempty"`
+	// Stands for that cluster.
+	Origin        uint64 `protobuf:"fixed64,7,opt,name=origin,proto3" json:"origin,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlanCost) Reset() {
+	*x = PlanCost{}
+	mi := &file_ebb_v1_status_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlanCost) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlanCost) ProtoMessage() {}
+
+func (x *PlanCost) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_status_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlanCost.ProtoReflect.Descriptor instead.
+func (*PlanCost) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *PlanCost) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *PlanCost) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+func (x *PlanCost) GetCpuSeconds() float64 {
+	if x != nil {
+		return x.CpuSeconds
+	}
+	return 0
+}
+
+func (x *PlanCost) GetDeliveredSeconds() float64 {
+	if x != nil {
+		return x.DeliveredSeconds
+	}
+	return 0
+}
+
+func (x *PlanCost) GetCost() float64 {
+	if x != nil {
+		return x.Cost
+	}
+	return 0
+}
+
+func (x *PlanCost) GetEnhancedReplies() uint64 {
+	if x != nil && x.EnhancedReplies != nil {
+		return *x.EnhancedReplies
+	}
+	return 0
+}
+
+func (x *PlanCost) GetOrigin() uint64 {
+	if x != nil {
+		return x.Origin
+	}
+	return 0
+}
+
 // SavedWithdrawal says that a version of a plan was measured to do harm in a segment.
 type SavedWithdrawal struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -2477,7 +2580,7 @@ type SavedWithdrawal struct {
 
 func (x *SavedWithdrawal) Reset() {
 	*x = SavedWithdrawal{}
-	mi := &file_ebb_v1_status_proto_msgTypes[26]
+	mi := &file_ebb_v1_status_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2489,7 +2592,7 @@ func (x *SavedWithdrawal) String() string {
 func (*SavedWithdrawal) ProtoMessage() {}
 
 func (x *SavedWithdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[26]
+	mi := &file_ebb_v1_status_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2502,7 +2605,7 @@ func (x *SavedWithdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedWithdrawal.ProtoReflect.Descriptor instead.
 func (*SavedWithdrawal) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{26}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SavedWithdrawal) GetSegment() string {
@@ -2560,7 +2663,7 @@ type BrokenGuardrail struct {
 
 func (x *BrokenGuardrail) Reset() {
 	*x = BrokenGuardrail{}
-	mi := &file_ebb_v1_status_proto_msgTypes[27]
+	mi := &file_ebb_v1_status_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2572,7 +2675,7 @@ func (x *BrokenGuardrail) String() string {
 func (*BrokenGuardrail) ProtoMessage() {}
 
 func (x *BrokenGuardrail) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[27]
+	mi := &file_ebb_v1_status_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2585,7 +2688,7 @@ func (x *BrokenGuardrail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BrokenGuardrail.ProtoReflect.Descriptor instead.
 func (*BrokenGuardrail) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{27}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *BrokenGuardrail) GetOutcome() string {
@@ -2834,7 +2937,7 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\x06age_ms\x18\x03 \x01(\x03R\x05ageMs\x12\x15\n" +
 	"\x06p50_us\x18\x04 \x01(\x03R\x05p50Us\x12\x17\n" +
 	"\abody_us\x18\x05 \x01(\x03R\x06bodyUs\x12\x18\n" +
-	"\aunknown\x18\x06 \x01(\x01R\aunknownJ\x04\b\a\x10\b\"\xa1\x03\n" +
+	"\aunknown\x18\x06 \x01(\x01R\aunknownJ\x04\b\a\x10\b\"\xcf\x03\n" +
 	"\tSavedPlan\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12\x1f\n" +
@@ -2847,10 +2950,21 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\rharmless_runs\x18\x10 \x01(\x01H\x02R\fharmlessRuns\x88\x01\x01\x12\x1f\n" +
 	"\vtested_runs\x18\x11 \x01(\x01R\n" +
 	"testedRuns\x12\x14\n" +
-	"\x05bound\x18\x13 \x01(\x01R\x05boundB\x13\n" +
+	"\x05bound\x18\x13 \x01(\x01R\x05bound\x12,\n" +
+	"\bimported\x18\x1e \x03(\v2\x10.ebb.v1.PlanCostR\bimportedB\x13\n" +
 	"\x11_enhanced_repliesB\x14\n" +
 	"\x12_harmless_attemptsB\x10\n" +
-	"\x0e_harmless_runsJ\x04\b\x12\x10\x13\"\xe9\x01\n" +
+	"\x0e_harmless_runsJ\x04\b\x12\x10\x13\"\xf7\x01\n" +
+	"\bPlanCost\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\tR\aversion\x12\x1f\n" +
+	"\vcpu_seconds\x18\x03 \x01(\x01R\n" +
+	"cpuSeconds\x12+\n" +
+	"\x11delivered_seconds\x18\x04 \x01(\x01R\x10deliveredSeconds\x12\x12\n" +
+	"\x04cost\x18\x05 \x01(\x01R\x04cost\x12.\n" +
+	"\x10enhanced_replies\x18\x06 \x01(\x04H\x00R\x0fenhancedReplies\x88\x01\x01\x12\x16\n" +
+	"\x06origin\x18\a \x01(\x06R\x06originB\x13\n" +
+	"\x11_enhanced_replies\"\xe9\x01\n" +
 	"\x0fSavedWithdrawal\x12\x18\n" +
 	"\asegment\x18\x01 \x01(\tR\asegment\x12\x12\n" +
 	"\x04plan\x18\x02 \x01(\tR\x04plan\x12\x18\n" +
@@ -2886,7 +3000,7 @@ func file_ebb_v1_status_proto_rawDescGZIP() []byte {
 }
 
 var file_ebb_v1_status_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ebb_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_ebb_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_ebb_v1_status_proto_goTypes = []any{
 	(HarmTest)(0),           // 0: ebb.v1.HarmTest
 	(*PolicyStatus)(nil),    // 1: ebb.v1.PolicyStatus
@@ -2915,14 +3029,15 @@ var file_ebb_v1_status_proto_goTypes = []any{
 	(*SavedSignal)(nil),     // 24: ebb.v1.SavedSignal
 	(*SavedTail)(nil),       // 25: ebb.v1.SavedTail
 	(*SavedPlan)(nil),       // 26: ebb.v1.SavedPlan
-	(*SavedWithdrawal)(nil), // 27: ebb.v1.SavedWithdrawal
-	(*BrokenGuardrail)(nil), // 28: ebb.v1.BrokenGuardrail
-	nil,                     // 29: ebb.v1.PolicyStatus.ReasonsEntry
-	(*CutStatus)(nil),       // 30: ebb.v1.CutStatus
-	(PlanMode)(0),           // 31: ebb.v1.PlanMode
-	(*ValueTerms)(nil),      // 32: ebb.v1.ValueTerms
-	(*Terms)(nil),           // 33: ebb.v1.Terms
-	(*CellCutoff)(nil),      // 34: ebb.v1.CellCutoff
+	(*PlanCost)(nil),        // 27: ebb.v1.PlanCost
+	(*SavedWithdrawal)(nil), // 28: ebb.v1.SavedWithdrawal
+	(*BrokenGuardrail)(nil), // 29: ebb.v1.BrokenGuardrail
+	nil,                     // 30: ebb.v1.PolicyStatus.ReasonsEntry
+	(*CutStatus)(nil),       // 31: ebb.v1.CutStatus
+	(PlanMode)(0),           // 32: ebb.v1.PlanMode
+	(*ValueTerms)(nil),      // 33: ebb.v1.ValueTerms
+	(*Terms)(nil),           // 34: ebb.v1.Terms
+	(*CellCutoff)(nil),      // 35: ebb.v1.CellCutoff
 }
 var file_ebb_v1_status_proto_depIdxs = []int32{
 	2,  // 0: ebb.v1.PolicyStatus.endpoints:type_name -> ebb.v1.EndpointStatus
@@ -2931,24 +3046,24 @@ var file_ebb_v1_status_proto_depIdxs = []int32{
 	7,  // 3: ebb.v1.PolicyStatus.advice:type_name -> ebb.v1.Advice
 	5,  // 4: ebb.v1.PolicyStatus.caps:type_name -> ebb.v1.CapStatus
 	10, // 5: ebb.v1.PolicyStatus.plans:type_name -> ebb.v1.PlanStatus
-	29, // 6: ebb.v1.PolicyStatus.reasons:type_name -> ebb.v1.PolicyStatus.ReasonsEntry
-	30, // 7: ebb.v1.PolicyStatus.cuts:type_name -> ebb.v1.CutStatus
+	30, // 6: ebb.v1.PolicyStatus.reasons:type_name -> ebb.v1.PolicyStatus.ReasonsEntry
+	31, // 7: ebb.v1.PolicyStatus.cuts:type_name -> ebb.v1.CutStatus
 	4,  // 8: ebb.v1.PolicyStatus.stores:type_name -> ebb.v1.StoreStatus
 	8,  // 9: ebb.v1.Advice.curve:type_name -> ebb.v1.ValuePoint
 	7,  // 10: ebb.v1.AdviceList.advice:type_name -> ebb.v1.Advice
-	31, // 11: ebb.v1.PlanStatus.mode:type_name -> ebb.v1.PlanMode
+	32, // 11: ebb.v1.PlanStatus.mode:type_name -> ebb.v1.PlanMode
 	12, // 12: ebb.v1.PlanStatus.stages:type_name -> ebb.v1.StageStatus
 	13, // 13: ebb.v1.PlanStatus.segments:type_name -> ebb.v1.SegmentStatus
 	11, // 14: ebb.v1.PlanStatus.troubles:type_name -> ebb.v1.TroubleStatus
-	32, // 15: ebb.v1.SegmentStatus.value:type_name -> ebb.v1.ValueTerms
+	33, // 15: ebb.v1.SegmentStatus.value:type_name -> ebb.v1.ValueTerms
 	16, // 16: ebb.v1.Explanation.constraints:type_name -> ebb.v1.Constraint
 	15, // 17: ebb.v1.Explanation.zones:type_name -> ebb.v1.ZoneExplanation
 	16, // 18: ebb.v1.ZoneExplanation.constraint:type_name -> ebb.v1.Constraint
-	33, // 19: ebb.v1.PolicyState.terms:type_name -> ebb.v1.Terms
+	34, // 19: ebb.v1.PolicyState.terms:type_name -> ebb.v1.Terms
 	20, // 20: ebb.v1.PolicyState.pools:type_name -> ebb.v1.SavedPool
 	25, // 21: ebb.v1.PolicyState.tails:type_name -> ebb.v1.SavedTail
 	26, // 22: ebb.v1.PolicyState.plans:type_name -> ebb.v1.SavedPlan
-	27, // 23: ebb.v1.PolicyState.withdrawals:type_name -> ebb.v1.SavedWithdrawal
+	28, // 23: ebb.v1.PolicyState.withdrawals:type_name -> ebb.v1.SavedWithdrawal
 	21, // 24: ebb.v1.PolicyState.governor:type_name -> ebb.v1.SavedScope
 	19, // 25: ebb.v1.PolicyState.horizon:type_name -> ebb.v1.GrantVersion
 	18, // 26: ebb.v1.PolicyState.services:type_name -> ebb.v1.SavedService
@@ -2957,13 +3072,14 @@ var file_ebb_v1_status_proto_depIdxs = []int32{
 	23, // 29: ebb.v1.SavedScope.cuts:type_name -> ebb.v1.SavedCut
 	24, // 30: ebb.v1.SavedScope.signals:type_name -> ebb.v1.SavedSignal
 	21, // 31: ebb.v1.SavedCell.scope:type_name -> ebb.v1.SavedScope
-	34, // 32: ebb.v1.SavedCell.cutoffs:type_name -> ebb.v1.CellCutoff
-	28, // 33: ebb.v1.SavedWithdrawal.guardrails:type_name -> ebb.v1.BrokenGuardrail
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	35, // 32: ebb.v1.SavedCell.cutoffs:type_name -> ebb.v1.CellCutoff
+	27, // 33: ebb.v1.SavedPlan.imported:type_name -> ebb.v1.PlanCost
+	29, // 34: ebb.v1.SavedWithdrawal.guardrails:type_name -> ebb.v1.BrokenGuardrail
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_status_proto_init() }
@@ -2974,13 +3090,14 @@ func file_ebb_v1_status_proto_init() {
 	file_ebb_v1_terms_proto_init()
 	file_ebb_v1_status_proto_msgTypes[9].OneofWrappers = []any{}
 	file_ebb_v1_status_proto_msgTypes[25].OneofWrappers = []any{}
+	file_ebb_v1_status_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ebb_v1_status_proto_rawDesc), len(file_ebb_v1_status_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
