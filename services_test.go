@@ -92,18 +92,13 @@ func TestServicesShareAPoolAndOnePlanOrZoneStopsAlone(t *testing.T) {
 			awaitRise(t, "enhanced replies", &stopped.enhanced, 5)
 
 			op, err := admin.Dial(transport.Config{}, []string{s.Addr()})
-			check := func(_ any, err error) {
-				t.Helper()
-				if err != nil {
-					t.Fatal(err)
-				}
-			}
+			check := fatalOnError(t)
 			check(nil, err)
 			defer op.Close()
 			check(op.StopIn(t.Context(), admin.Author{}, scope))
 			confirmed, err := op.AwaitStopIn(t.Context(), scope, nil)
-			if check(nil, err); scope.Zone != "" && confirmed.GetGates() != 1 {
-				t.Errorf("the zone has one gate, and the confirmation is %v", confirmed)
+			if check(nil, err); scope.Zone != "" && confirmed.GetGates() != 1 || confirmed.GetUnheard() > 0 {
+				t.Errorf("each zone has one healthy gate, and the confirmation is %v", confirmed)
 			}
 			runs, eastCalls := stopped.runs.Load(), calls[0].Load()
 			check(op.Apply(t.Context(), admin.Author{}, []byte(config+"# again\n")))
@@ -133,12 +128,7 @@ func TestAPlansStopAwaitsAHandlerThatIgnoresItsCancellation(t *testing.T) {
 	})
 	<-began
 	op, err := admin.Dial(transport.Config{}, []string{c.server.Addr()})
-	check := func(_ any, err error) {
-		t.Helper()
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
+	check := fatalOnError(t)
 	check(nil, err)
 	defer op.Close()
 	better, idle := admin.Scope{Plan: "Better"}, admin.Scope{Plan: "idle"}
@@ -180,5 +170,15 @@ func TestAClientOfAnotherServiceForwardsNothingPastACap(t *testing.T) {
 	eventually(t, "the service's own plan was forwarded", func() bool { return forward("theirs") == nil })
 	if err := forward("better"); err == nil || !strings.Contains(err.Error(), "another service") {
 		t.Errorf("got %v", err)
+	}
+}
+
+// fatalOnError returns a function that takes a call's two results.
+func fatalOnError(t *testing.T) func(any, error) {
+	return func(_ any, err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
 	}
 }

@@ -18,7 +18,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"runtime"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -189,7 +188,7 @@ func (g *Gate) runs(plan string) bool {
 	for _, j := range g.jobs {
 		plans = append(plans, j.Plan)
 	}
-	return slices.ContainsFunc(plans, func(other string) bool { return spelling.Same(other, plan) })
+	return spelling.Among(plans, plan)
 }
 
 func (g *Gate) granted(grant lease.Grant) {

@@ -7,6 +7,7 @@ The manual's limits on counts and sizes were matched with their constants, and t
 - A change's author and reason, a model's version, and an outcome's name.
 - 1,024 shards in a request, 16 endpoints with features, and 64 HTTP batches at once.
 - One service's plans, pools, caps, stages, endpoints, segments and guardrails.
+- A port's 16,384 connections, a report's 100,000 rows, and 128 sets of weights. The manual had called those pairs of endpoint and plan, but each endpoint takes a set too.
 
 Each tests one component, and says nothing of a real fleet of that size.
 

@@ -21,8 +21,8 @@ type crowd struct {
 	guests map[*guest]struct{}
 }
 
-func newCrowd(l *net.TCPListener) *crowd {
-	return &crowd{TCPListener: l, limit: int(min(openFiles()/4, maxCrowd)), guests: map[*guest]struct{}{}}
+func newCrowd(l *net.TCPListener, files uint64) *crowd {
+	return &crowd{TCPListener: l, limit: int(min(files/4, maxCrowd)), guests: map[*guest]struct{}{}}
 }
 
 func (c *crowd) Accept() (net.Conn, error) {

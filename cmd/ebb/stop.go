@@ -67,11 +67,11 @@ func (c *stopCmd) Run(ctx context.Context, out *console) error {
 		took := time.Since(began)
 		result := stopResult{number, reached.GetConfirmed(), reached.GetGates(), reached.GetUnheard(), took.Seconds() * 1000}
 		return out.print(result, func(w io.Writer) {
-			if c.scope() != (admin.Scope{}) {
-				c.writeScoped(w, stopped.GetChange(), took)
-				return
+			if c.scope() == (admin.Scope{}) {
+				fmt.Fprintf(w, "Change %d: extra work is stopped until `ebb resume`.\n", number)
+			} else {
+				fmt.Fprintf(w, "Change %d: the %[2]s is stopped until `ebb resume --%[2]s`.\n", number, statusview.Scope(stopped.GetChange()))
 			}
-			fmt.Fprintf(w, "Change %d: extra work is stopped until `ebb resume`.\n", number)
 			if result.Unheard > 0 {
 				fmt.Fprintf(w, "Confirmed at %d of %d gates after %v. The rest are gone or cannot be heard: their leases have ended, so they start nothing, "+
 					"but a handler that ignores cancellation may still run there.\n", result.Gates-result.Unheard, result.Gates, took.Round(time.Millisecond))
@@ -80,13 +80,6 @@ func (c *stopCmd) Run(ctx context.Context, out *console) error {
 			}
 		})
 	})
-}
-
-func (c *stopCmd) writeScoped(w io.Writer, change *pb.LoggedChange, took time.Duration) {
-	fmt.Fprintf(w, "Change %d: the %[2]s is stopped until `ebb resume --%[2]s`.\n", change.GetNumber(), statusview.Scope(change))
-	if c.Wait {
-		fmt.Fprintf(w, "Confirmed after %v: every earlier lease has ended, so none of its extra work can start. A handler that ignores cancellation may still run at a gate that cannot be heard, or that runs 0.3.\n", took.Round(time.Millisecond))
-	}
 }
 
 // stopProgress says what a stop still awaits, when that changes and at most twice a second.

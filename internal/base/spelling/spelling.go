@@ -6,6 +6,7 @@
 package spelling
 
 import (
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -26,6 +27,11 @@ func Same(a, b string) bool {
 		return strings.EqualFold(strings.TrimSpace(a), strings.TrimSpace(b))
 	}
 	return a == b || Key(a) == Key(b)
+}
+
+// Among reports whether names has any spelling of name.
+func Among(names []string, name string) bool {
+	return slices.ContainsFunc(names, func(other string) bool { return Same(other, name) })
 }
 
 // Find returns m's value under any spelling of name, the exact one first.

@@ -20,8 +20,8 @@ func (l *Leader) delegate() {
 		Number: old.GetNumber(), RollCall: old.GetRollCall(), Stopped: l.settings.Stopped, StoppedPlans: l.settings.StoppedPlans(),
 		Zones: l.settings.Zones(), Recalled: l.recalled, Services: l.decided.services,
 	}
-	if d.Stopped && !old.GetStopped() {
-		d.RollCall++
+	if d.Stopped && !old.GetStopped() || l.called != l.roll.Called() {
+		d.RollCall, l.called = d.RollCall+1, l.roll.Called()
 	}
 	for _, p := range l.decided.settings.Config.Pools {
 		d.Pools = append(d.Pools, &ebbv1.PoolAllowance{Name: p.Name, Share: l.decided.budgets[p.Name], Opportunistic: p.Opportunistic, Sharded: p.Sharded, Gated: p.Gated()})

@@ -49,8 +49,9 @@ type Leader struct {
 
 	decided decision
 	terms   map[string]*terms // by service
-	// binding has, for the number of each stop of one plan or zone, when the last lease from before it ends.
-	binding    map[uint64]mono.Time
+	// binding is by the number of each stop of one plan or zone.
+	binding    map[uint64]binding
+	called     uint64 // roll.Called, as the delegation has it
 	placements map[uint64]placement
 	recalled   []uint64
 	delegation *ebbv1.Delegation

@@ -157,8 +157,8 @@ func (l *Leader) publish(d decision, changes []services.Change, encoded []terms,
 		l.terms[c.Service] = &encoded[i]
 	}
 	if l.decided = d; len(changes) > 0 {
-		l.delegate()
 		l.noteScopedStops()
+		l.delegate()
 	}
 	if save != nil {
 		save.Epoch = l.epoch

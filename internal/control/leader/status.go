@@ -30,13 +30,18 @@ func (l *Leader) Confirmation(now mono.Time, scope *ebbv1.ConfirmRequest) *ebbv1
 			c.Overrunning = append(c.Overrunning, &ebbv1.OverrunningGate{Pool: r.GetPool(), Addr: r.GetAddr()})
 		}
 	}
-	if scoped { // Nobody acknowledges such a stop, so it waits until every earlier lease has ended.
+	if scoped { // No client acknowledges such a stop, so it waits until every earlier lease has ended.
 		stop := l.settings.StopOf(scope.GetPlan(), scope.GetZone())
-		from, inTerms := l.binding[stop.GetNumber()]
-		c = &ebbv1.Confirmation{Stopped: stop != nil, AwaitsOldLeases: !p.Complete || !inTerms || now < from, Working: uint32(len(c.Overrunning)), Overrunning: c.Overrunning}
-		for _, placed := range l.placements {
-			if inZone(placed.record) {
-				c.Gates++
+		b, inTerms := l.binding[stop.GetNumber()]
+		c = &ebbv1.Confirmation{Stopped: stop != nil, AwaitsOldLeases: !p.Complete || !inTerms || now < b.from, Working: uint32(len(c.Overrunning)), Overrunning: c.Overrunning}
+		for _, gate := range l.roll.Gates() {
+			r := l.placements[gate].record
+			if r != nil && scope.GetZone() != "" && !inZone(r) { // One with no record may be in any zone.
+				continue
+			}
+			c.Gates++
+			if !l.roll.Ended(gate, b.serial, scope.GetPlan()) || scope.GetPlan() != "" && !r.GetNamesRunningPlans() {
+				c.Unheard++
 			}
 		}
 	}
@@ -46,13 +51,22 @@ func (l *Leader) Confirmation(now mono.Time, scope *ebbv1.ConfirmRequest) *ebbv1
 	return c
 }
 
-// noteScopedStops notes when those that have just reached the terms will bind everybody.
+// A binding says that a change is in every grant after serial, and from when no earlier lease can be left.
+type binding struct {
+	serial uint64
+	from   mono.Time
+}
+
+// noteScopedStops notes when those that have just reached the terms will bind everybody, and calls the roll for them.
 func (l *Leader) noteScopedStops() {
-	binding := map[uint64]mono.Time{}
+	all := map[uint64]binding{}
 	for _, c := range l.decided.settings.Scoped {
-		binding[c.Number] = cmp.Or(l.binding[c.Number], l.book.Expires())
+		if c.Kind == ebbv1.ChangeKind_CHANGE_KIND_SCOPED_STOP {
+			all[c.Number] = cmp.Or(l.binding[c.Number], binding{l.serial, l.book.Expires()})
+			l.roll.Call(all[c.Number].serial)
+		}
 	}
-	l.binding = binding
+	l.binding = all
 }
 
 // Status fills in the parts of the cluster's status that the leader knows, for one service or with "" for all. It waits for the policy.

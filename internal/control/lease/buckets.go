@@ -25,9 +25,7 @@ type Grant struct {
 }
 
 // Stops reports whether a plan is among StoppedPlans.
-func (g *Grant) Stops(plan string) bool {
-	return slices.ContainsFunc(g.StoppedPlans, func(stopped string) bool { return spelling.Same(stopped, plan) })
-}
+func (g *Grant) Stops(plan string) bool { return spelling.Among(g.StoppedPlans, plan) }
 
 // Buckets spends a gate's slices, which it has only beside servers of 0.3.
 // What it has drawn in the last second stays within the

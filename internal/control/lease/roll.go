@@ -28,6 +28,7 @@ type Roll struct {
 	// delegates is the most that a delegated gate can have been given.
 	delegates                   license
 	confirmed, listed, searched mono.Time
+	called                      uint64 // See Call.
 }
 
 // license is the last grant that allowed extra work.
@@ -90,10 +91,26 @@ func (r *Roll) GrantDelegates(serial uint64, expires mono.Time) {
 	r.delegates = license{serial, expires}
 }
 
+// Call has every gate claim from the leader until it has applied a grant after serial.
+func (r *Roll) Call(serial uint64) { r.called = max(r.called, serial+1) }
+
+// Called rises whenever a Call asks for more.
+func (r *Roll) Called() uint64 { return r.called }
+
+// Ended reports whether a gate has applied a grant after serial, and said that a stopped plan's work has ended, or with "" all.
+func (r *Roll) Ended(gate, serial uint64, plan string) bool {
+	m := r.members[gate]
+	return m.applied > serial && !m.runs(plan)
+}
+
+func (m *member) runs(plan string) bool {
+	return plan == "" && m.running || spelling.Among(m.runningPlans, plan)
+}
+
 // Delegate leaves a gate that has just claimed to its relay, unless more must be heard from it. It reports whether it did.
 func (r *Roll) Delegate(gate uint64, stopped bool) bool {
 	m := r.members[gate]
-	if !m.listed || m.running || len(m.runningPlans) > 0 || stopped && m.applied <= max(m.license.serial, r.delegates.serial) {
+	if !m.listed || m.applied < r.called || m.running || len(m.runningPlans) > 0 || stopped && m.applied <= max(m.license.serial, r.delegates.serial) {
 		return false
 	}
 	m.delegated = true
@@ -161,11 +178,9 @@ func (r *Roll) Gates() []uint64 {
 
 // Overrunning yields the gates which say that extra work from an earlier grant has yet to end: a stopped plan's, or with "" any at all.
 func (r *Roll) Overrunning(now mono.Time, plan string) iter.Seq[uint64] {
-	named := func(other string) bool { return spelling.Same(other, plan) }
 	return func(yield func(uint64) bool) {
 		for id, m := range r.members {
-			runs := plan == "" && m.running || slices.ContainsFunc(m.runningPlans, named)
-			if runs && now < m.leaseEnds && !m.relay && !yield(id) {
+			if m.runs(plan) && now < m.leaseEnds && !m.relay && !yield(id) {
 				return
 			}
 		}

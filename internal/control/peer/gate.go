@@ -115,7 +115,7 @@ func (g *GateSession) attach(conn *link.Conn) error {
 	g.conn = conn
 	g.setBeatingLocked(g.lease.Grant().Opportunistic)
 	hello := renew.GateHello(&ebbv1.GateRecord{
-		Id: g.id, Session: g.sessions, Addr: g.cfg.Addr,
+		Id: g.id, Session: g.sessions, Addr: g.cfg.Addr, NamesRunningPlans: g.cfg.Runs != nil,
 		Pool: g.cfg.Pool, Shard: g.cfg.Shard, Cell: g.cfg.Cell, Zone: g.cfg.Zone, Cores: uint32(max(g.cfg.Cores, 1)),
 	}, g.notice)
 	hello.Cluster = g.cfg.Transport.Cluster

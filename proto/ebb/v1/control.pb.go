@@ -845,9 +845,11 @@ type GateRecord struct {
 	// cells that it is on loan to. If it has any of either, they stand in place of cell.
 	ZoneCells []string `protobuf:"bytes,15,rep,name=zone_cells,json=zoneCells,proto3" json:"zone_cells,omitempty"`
 	// Its relay will not repeat it. It stands for as long as a stream that brought it, unless that stream lists it as lapsed.
-	Kept          bool `protobuf:"varint,40,opt,name=kept,proto3" json:"kept,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Kept bool `protobuf:"varint,40,opt,name=kept,proto3" json:"kept,omitempty"`
+	// Its claims have running_plans, which those of 0.3 lack.
+	NamesRunningPlans bool `protobuf:"varint,60,opt,name=names_running_plans,json=namesRunningPlans,proto3" json:"names_running_plans,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GateRecord) Reset() {
@@ -981,6 +983,13 @@ func (x *GateRecord) GetZoneCells() []string {
 func (x *GateRecord) GetKept() bool {
 	if x != nil {
 		return x.Kept
+	}
+	return false
+}
+
+func (x *GateRecord) GetNamesRunningPlans() bool {
+	if x != nil {
+		return x.NamesRunningPlans
 	}
 	return false
 }
@@ -2723,7 +2732,7 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"BriefEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xf3\x02\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xa3\x03\n" +
 	"\n" +
 	"GateRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
@@ -2742,7 +2751,8 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\x04zone\x18\x0e \x01(\tR\x04zone\x12\x1d\n" +
 	"\n" +
 	"zone_cells\x18\x0f \x03(\tR\tzoneCells\x12\x12\n" +
-	"\x04kept\x18( \x01(\bR\x04keptJ\x04\b\r\x10\x0e\"L\n" +
+	"\x04kept\x18( \x01(\bR\x04kept\x12.\n" +
+	"\x13names_running_plans\x18< \x01(\bR\x11namesRunningPlansJ\x04\b\r\x10\x0e\"L\n" +
 	"\bGateNews\x12(\n" +
 	"\x05gates\x18\x01 \x03(\v2\x12.ebb.v1.GateRecordR\x05gates\x12\x16\n" +
 	"\x06lapsed\x18( \x03(\x06R\x06lapsed\"\x8e\x01\n" +

@@ -389,7 +389,7 @@ type ResourceStatus struct {
 	// Baseline's p99 at the pool's gates with and without extra work. Pools only, and 0 until known.
 	ActiveP99Ms float64 `protobuf:"fixed64,12,opt,name=active_p99_ms,json=activeP99Ms,proto3" json:"active_p99_ms,omitempty"`
 	QuietP99Ms  float64 `protobuf:"fixed64,13,opt,name=quiet_p99_ms,json=quietP99Ms,proto3" json:"quiet_p99_ms,omitempty"`
-	// The share was cut for harm to baseline within the last tick.
+	// The share was cut for harm to baseline lately.
 	Harmed bool `protobuf:"varint,14,opt,name=harmed,proto3" json:"harmed,omitempty"`
 	// No gate has reported lately, so baseline_use and extra_use mean nothing.
 	UseUnknown bool `protobuf:"varint,15,opt,name=use_unknown,json=useUnknown,proto3" json:"use_unknown,omitempty"`
