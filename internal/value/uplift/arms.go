@@ -98,12 +98,14 @@ func (a *arm) louder(other *arm) float64 {
 	return 1
 }
 
-func (a *arms) bySize() (smaller, larger *arm) {
+func (a *arms) smaller() int {
 	if a[0].effective() <= a[1].effective() {
-		return &a[0], &a[1]
+		return 0
 	}
-	return &a[1], &a[0]
+	return 1
 }
+
+func (a *arms) bySize() (smaller, larger *arm) { return &a[a.smaller()], &a[1-a.smaller()] }
 
 // enough reports whether both arms are large enough for an interval to hold.
 func (a *arms) enough() bool {
@@ -127,14 +129,27 @@ func (a *arm) kurtosis() float64 {
 	return max((m4-4*m*m3+6*m*m*m2-3*m*m*m*m)/(variance*variance), 3)
 }
 
-// noise gives the variance of the difference between the arms' weighted sums of a residual.
-//
-// shown is what they show. lacking would make the smaller as loud as the larger says. luck is the part
-// of that which chance can account for, so that with enough data each arm speaks for itself.
-func (a *arms) noise(residual sums) (shown, lacking, luck float64) {
-	smaller, larger := a.bySize()
-	own := smaller.own.squares(residual)
-	lent := larger.lent.squares(residual) * larger.weight / smaller.weight * smaller.louder(larger)
-	lacking = max(lent-own, 0)
-	return own + larger.own.squares(residual), lacking, min(lacking, lent*min(t95*math.Sqrt((larger.kurtosis()-1)/smaller.effective()), 1))
+// lacking is the variance that would make arm i's weighted sum of a residual as loud as the other arm says.
+// luck is the part of that which chance can account for, so that with enough data each arm speaks for itself.
+func (a *arms) lacking(i int, residual sums) (variance, luck float64) {
+	own, other := &a[i], &a[1-i]
+	lent := other.lent.squares(residual) * other.weight / own.weight * own.louder(other)
+	variance = max(lent-own.own.squares(residual), 0)
+	return variance, min(variance, lent*min(t95*math.Sqrt((other.kurtosis()-1)/own.effective()), 1))
+}
+
+// noise is the variance of the difference between the arms' weighted sums of a residual, if the smaller is as loud as the larger says.
+func (a *arms) noise(residual sums) float64 {
+	lacking, _ := a.lacking(a.smaller(), residual)
+	return a[0].own.squares(residual) + a[1].own.squares(residual) + lacking
+}
+
+// luck is the variance that the arms may lack by chance, as it bears on one side of the second arm's lead.
+// What a smaller arm says counts in proportion to its size.
+func (a *arms) luck(residual sums, s side) (variance float64) {
+	for i := range a {
+		_, luck := a.lacking(i, residual)
+		variance += a.pull(i, s) * luck * min(a[1-i].effective()/a[i].effective(), 1)
+	}
+	return variance
 }

@@ -31,13 +31,22 @@ type Interval struct {
 	High     float64 `json:"high"`
 }
 
-// interval returns nil if the variance is not finite. It reaches at least leastMargin to each side.
-func interval(estimate, variance, leastMargin float64) *Interval {
-	margin := max(t95*math.Sqrt(variance), leastMargin)
-	if math.IsNaN(estimate+margin) || math.IsInf(estimate+margin, 0) {
+// A side is a direction from a mean or an estimate.
+type side float64
+
+const downward, upward side = -1, 1
+
+// interval returns nil if a variance is not finite. It reaches at least leastMargin to that side.
+func interval(estimate float64, doubt func(side) (variance, leastMargin float64)) *Interval {
+	margin := func(s side) float64 {
+		variance, leastMargin := doubt(s)
+		return max(t95*math.Sqrt(variance), leastMargin)
+	}
+	i := Interval{estimate, estimate - margin(downward), estimate + margin(upward)}
+	if width := i.High - i.Low; math.IsNaN(width) || math.IsInf(width, 0) {
 		return nil
 	}
-	return &Interval{estimate, estimate - margin, estimate + margin}
+	return &i
 }
 
 // sums are four totals whose meaning is up to their user.

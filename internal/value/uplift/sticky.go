@@ -114,7 +114,8 @@ func (s *stickyTally) difference() *Interval {
 	smaller, larger := s.arms.bySize()
 	variance += max(larger.variance()*smaller.louder(larger)-smaller.variance(), 0) / smaller.effective()
 	lost := precision(s.byUser.total()) / weight
-	return interval(sum/weight, variance*lost, max(s.arms.unseen(), s.unseenUsers(), s.unseenHeldOut())*math.Sqrt(lost))
+	unseen := max(s.arms.unseen(downward), s.arms.unseen(upward), s.unseenUsers(), s.unseenHeldOut())
+	return interval(sum/weight, func(side) (float64, float64) { return variance * lost, unseen * math.Sqrt(lost) })
 }
 
 // unseenUsers is as [arms.unseen], for a side with few users, which may lack those whose outcomes are all large.

@@ -51,12 +51,41 @@ func roomFor(outcomes, own, lent float64) float64 {
 	return max(outcomes*own, math.Sqrt(outcomes)*lent)
 }
 
-// unseen is how far the difference between the arms' means may be off, for large outcomes that have
+// extent is how far the arm's outcomes reach to one side of their mean.
+func (a *arm) extent(s side) float64 {
+	far := func(y float64) float64 { return float64(s) * (y - a.mean()) }
+	return max(far(a.lowest.value), far(a.highest.value), far(0)*indicator(a.nonzero < a.requests), 0)
+}
+
+// tail is how far outcomes have reached to one side, as a share of a jump. It is 1 on the side of
+// the tail, and on both sides of bell-shaped outcomes. Below purchases it is nearly 0.
+func (a *arms) tail(s side) float64 {
+	extent, jump := max(a[0].extent(s), a[1].extent(s)), max(a[0].jump(), a[1].jump())
+	if extent >= jump {
+		return 1
+	}
+	return extent / jump
+}
+
+// pull is how much the outcomes that arm i may lack would move the second arm's lead to one side, from 0 to 1.
+// A missing purchase can only raise its own arm's mean, so each arm needs room on one side alone.
+func (a *arms) pull(i int, s side) float64 {
+	if i == 0 {
+		s = -s
+	}
+	return a.tail(s)
+}
+
+// unseen is how far to one side the second arm's true lead may lie, for large outcomes that have
 // not come yet. It shrinks faster than the standard error does, so with enough data it has no say.
-func (a *arms) unseen() float64 {
+func (a *arms) unseen(s side) float64 {
 	smaller, larger := a.bySize()
-	own := max(smaller.jump()/smaller.effective(), larger.jump()/larger.effective())
-	lent := larger.jump() * math.Sqrt(smaller.louder(larger)) / smaller.effective()
+	var own, lent float64
+	for i := range a {
+		pull, borrowed := a.pull(i, s), a[1-i].jump()*math.Sqrt(a[i].louder(&a[1-i]))
+		own = max(own, pull*a[i].jump()/a[i].effective(), pull*borrowed/larger.effective())
+		lent = max(lent, pull*borrowed/a[i].effective())
+	}
 	spread := max(smaller.spread(), larger.spread())
 	margin := room(spread, own, lent)
 	if few, many := smaller.events(), larger.events(); min(few, many) >= manyInArm && few+many >= manyInAll && !larger.hasWindfalls(smaller.effective()) {

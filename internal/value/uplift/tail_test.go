@@ -103,3 +103,33 @@ func TestOneHugePurchaseDoesNotWidenAnInterval(t *testing.T) {
 		t.Error("want 0.93 and 1.3")
 	}
 }
+
+func TestAnIntervalLeavesRoomOnlyWhereUnseenOutcomesWouldMoveIt(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		treated, sign float64
+		upward        bool
+	}{
+		"purchases, few treated":  {0.02, 1, true},
+		"purchases, few held out": {0.98, 1, false},
+		"losses, few treated":     {0.02, -1, false},
+		"losses, few held out":    {0.98, -1, true},
+	} {
+		random, tally := rand.New(rand.NewPCG(1, 1)), uplift.NewTally(false)
+		for i := range uint64(3000) {
+			treated := random.Float64() < c.treated
+			a := token.Assignment{ID: token.ID{Seq: i + 1}, Plan: "p", Probability: c.treated, SampleRate: 1, Treated: treated, Delivered: treated}
+			_ = tally.Add(&uplift.Record{Assignment: a, First: true, HasOutcome: true, Outcome: upliftest.Lognormal(1.5).Draw(random, c.sign)})
+		}
+		plans := tally.Plans()
+		for _, i := range []uplift.Interval{*plans[0].Uplift, uplift.Total(plans)} {
+			long, short := i.Estimate-i.Low, i.High-i.Estimate
+			if c.upward {
+				long, short = short, long
+			}
+			if short <= 0 || long < 1.5*short {
+				t.Errorf("%s: %+v", name, i)
+			}
+		}
+	}
+}

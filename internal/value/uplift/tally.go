@@ -217,9 +217,10 @@ func (c *cellTally) uplift(baseline squares) *Interval {
 	under := func(share float64) (i *Interval, noise float64) {
 		intercept, slope := (1-share)*c.arms[0].mean()+share*curveAtZero, share*curveSlope
 		estimate, variance := c.byRequest.jackknife(func(s sums) float64 { return (s[0] - intercept*s[1] - slope*s[2]) / s[3] })
-		shown, lacking, luck := c.arms.noise(sums{1, -intercept, -slope, -estimate})
-		delivered := c.byRequest.total()[3]
-		return interval(estimate, variance+luck/(delivered*delivered), c.arms.unseen()*c.arms[1].weight/delivered), shown + lacking
+		residual, delivered := sums{1, -intercept, -slope, -estimate}, c.byRequest.total()[3]
+		return interval(estimate, func(s side) (float64, float64) {
+			return variance + c.arms.luck(residual, s)/(delivered*delivered), c.arms.unseen(s) * c.arms[1].weight / delivered
+		}), c.arms.noise(residual)
 	}
 	_, flat := under(0)
 	_, half := under(0.5)
@@ -316,13 +317,13 @@ func (t *Tally) Unnoticed() float64 {
 // Total adds up the gain of all enhanced replies in the cells that have an estimate.
 // The cells of one plan share no requests, so their errors are independent.
 func Total(plans []PlanValue) Interval {
-	var sum, squares float64
+	var sum, down, up float64
 	for _, p := range plans {
 		if p.Uplift != nil {
-			margin := p.Replies * (p.Uplift.High - p.Uplift.Estimate)
 			sum += p.Replies * p.Uplift.Estimate
-			squares += margin * margin
+			down = math.Hypot(down, p.Replies*(p.Uplift.Estimate-p.Uplift.Low))
+			up = math.Hypot(up, p.Replies*(p.Uplift.High-p.Uplift.Estimate))
 		}
 	}
-	return Interval{sum, sum - math.Sqrt(squares), sum + math.Sqrt(squares)}
+	return Interval{sum, sum - down, sum + up}
 }

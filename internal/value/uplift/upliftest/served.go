@@ -130,7 +130,7 @@ func (s Service) Serve(seed uint64, requests int) []Reply {
 // A Verdict sums up the intervals of many trials.
 type Verdict struct {
 	Given, Held int
-	// Margins sums theirs, and PlainMargins those of a two-sample comparison of a plan's replies with all baseline replies.
+	// Margins sums their half widths, and PlainMargins those of a two-sample comparison of a plan's replies with all baseline replies.
 	Margins, PlainMargins float64
 	// PlainHeld counts that comparison's intervals that held the truth.
 	PlainHeld int
@@ -170,8 +170,9 @@ func (v *Verdict) Add(seed uint64, replies []Reply, outcome Outcome, lift float6
 			continue
 		}
 		s := samples[armOf(p.Plan)]
-		off, margin := p.Uplift.Estimate-s.gain/s.n, p.Uplift.High-p.Uplift.Estimate
-		if v.Given++; math.Abs(off) <= margin {
+		truth := s.gain / s.n
+		off, margin := p.Uplift.Estimate-truth, (p.Uplift.High-p.Uplift.Low)/2
+		if v.Given++; p.Uplift.Low <= truth && truth <= p.Uplift.High {
 			v.Held++
 		}
 		plain := 1.96 * math.Sqrt(noise(s)+noise(samples[0]))

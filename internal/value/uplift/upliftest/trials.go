@@ -1,7 +1,6 @@
 package upliftest
 
 import (
-	"math"
 	"math/rand/v2"
 
 	"github.com/lanternfeed/ebb/internal/value/token"
@@ -69,7 +68,7 @@ func (t Trial) Repeat(n int) (given, held int) {
 	truth := t.Outcome.Mean * (t.Factor - 1)
 	for seed := range uint64(n) {
 		if i := t.run(seed); i != nil {
-			if given++; math.Abs(i.Estimate-truth) <= i.High-i.Estimate {
+			if given++; i.Low <= truth && truth <= i.High {
 				held++
 			}
 		}
