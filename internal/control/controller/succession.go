@@ -2,12 +2,15 @@ package controller
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/control/policy"
 	"github.com/lanternfeed/ebb/internal/quorum"
 	"github.com/lanternfeed/ebb/internal/wire/identity"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -17,7 +20,17 @@ import (
 // This file is the controllers' part in an import of one cluster into another.
 
 func (s snapshot) bequest() *ebbv1.Bequest {
-	return &ebbv1.Bequest{Controls: s.state.GetControls(), Config: s.config, Key: s.state.GetKey(), Withdrawals: s.saved.GetWithdrawals()}
+	return &ebbv1.Bequest{
+		Controls: s.state.GetControls(), Config: s.config, Key: s.state.GetKey(),
+		Withdrawals: s.saved.GetWithdrawals(), Costs: policy.Costs(s.saved, s.origin()),
+	}
+}
+
+// origin names the cluster by the end of its key, which no import changes. Unlike the id, that is new if the cluster is created again.
+func (s snapshot) origin() uint64 {
+	key := s.state.GetKey()
+	sum := sha256.Sum256(key[max(len(key)-keySize, 0):])
+	return binary.BigEndian.Uint64(sum[:])
 }
 
 // SalvageFolder retires a stopped controller's folder, and returns what it holds.
@@ -48,7 +61,7 @@ func (s adminService) Inherit(ctx context.Context, req *ebbv1.InheritRequest) (*
 		return nil, status.Errorf(codes.InvalidArgument, "a key has at least %d bytes", keySize)
 	}
 	err := s.c.save(ctx, func(now mono.Time, t *term) bool {
-		return len(req.GetWithdrawals()) == 0 || t.Inherit(now, req.GetWithdrawals())
+		return len(req.GetWithdrawals())+len(req.GetCosts()) == 0 || t.Inherit(now, req, s.c.store.snapshot().origin())
 	})
 	if err == nil && len(req.GetUserKey()) > 0 {
 		_, err = s.c.propose(ctx, &ebbv1.ControllerCommand{Command: &ebbv1.ControllerCommand_UserKey{UserKey: req.GetUserKey()}})

@@ -43,16 +43,16 @@ func (l *Leader) Saved(now mono.Time, s *ebbv1.PolicyState) {
 	l.savedGates = s.GetGates()
 }
 
-// Inherit puts another cluster's withdrawals in force, and reports whether the next save holds them.
-// It does not in a cluster's first moments, before the policy has a state to save.
-func (l *Leader) Inherit(now mono.Time, withdrawn []*ebbv1.SavedWithdrawal) (held bool) {
+// Inherit takes on another cluster's withdrawals and costs, and reports whether the next save holds them.
+// It does not in a cluster's first moments, before the policy has a state to save. The origin own is this cluster's.
+func (l *Leader) Inherit(now mono.Time, from *ebbv1.InheritRequest, own uint64) (held bool) {
 	l.withPolicy(now, func(mono.Time) {
-		all := l.planner.policies.Inherit(withdrawn)
+		withdrawn, costed := l.planner.policies.Inherit(from.Withdrawals), l.planner.policies.InheritCosts(from.Costs, own)
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		if held = l.save.GetTerms() != nil; held {
+		if held = l.save.GetTerms() != nil && costed != nil; held {
 			l.save, l.unsaved = proto.CloneOf(l.save), true
-			l.save.Withdrawals = all
+			l.save.Withdrawals, l.save.Plans, l.save.Services = withdrawn, costed.Plans, costed.Services
 		}
 	})
 	return held

@@ -21,6 +21,8 @@ type account struct {
 	replies       uint64
 	// uncounted says that the cost began before replies were counted.
 	uncounted bool
+	// imported are the parts of all the above that other clusters spent. It is replaced, and never changed.
+	imported  []*pb.PlanCost
 	allowance governor.Allowance
 	// tested is how many attempts a second ran when the front ends were tested.
 	tested float64
@@ -45,7 +47,7 @@ func restoreAccounts(saved []*pb.SavedPlan) (all accounts) {
 		all = append(all, &account{
 			name: s.Name, version: s.Version, total: spending{s.CpuSeconds, s.DeliveredSeconds}, money: s.Cost,
 			replies: s.GetEnhancedReplies(), uncounted: s.EnhancedReplies == nil && s.DeliveredSeconds > 0,
-			allowance: restoreAllowance(s), tested: s.TestedRuns,
+			imported: s.Imported, allowance: restoreAllowance(s), tested: s.TestedRuns,
 		})
 	}
 	return all
@@ -56,7 +58,7 @@ func (all accounts) save() (saved []*pb.SavedPlan) {
 		attempts, runs := a.allowance.Shown()
 		saved = append(saved, &pb.SavedPlan{
 			Name: a.name, Version: a.version, CpuSeconds: a.total.used, DeliveredSeconds: a.total.delivered, Cost: a.money,
-			EnhancedReplies: a.enhancedReplies(), HarmlessAttempts: &attempts, HarmlessRuns: &runs, TestedRuns: a.tested,
+			EnhancedReplies: a.enhancedReplies(), Imported: a.imported, HarmlessAttempts: &attempts, HarmlessRuns: &runs, TestedRuns: a.tested,
 		})
 	}
 	return saved

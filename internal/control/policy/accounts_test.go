@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/client/choose"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
 func TestAVersionsCostOutlastsItsPlaceInTheConfiguration(t *testing.T) {
@@ -71,4 +72,33 @@ func TestARespeltPlanKeepsItsUsers(t *testing.T) {
 	if after := users(); len(before) == 0 || !slices.Equal(after, before) {
 		t.Errorf("the cohorts %v became %v", before, after)
 	}
+}
+
+func TestEachClustersCostsCountOnceHoweverTheyAreImported(t *testing.T) {
+	t.Parallel()
+	const a, b, c = 1, 2, 3
+	clusters := map[uint64]*world{a: withModels(t, twoModels), b: withModels(t, twoModels), c: withModels(t, twoModels)}
+	spend := func(in uint64, hours time.Duration) {
+		clusters[in].rate = 0
+		clusters[in].meter(Gate{Pool: "spot"}).Extra("big", "forwarded", 1, hours*time.Hour, true)
+		clusters[in].run(time.Second)
+	}
+	move := func(from, to uint64, wantHours float64) {
+		t.Helper()
+		saved := &pb.PolicyState{Services: []*pb.SavedService{{State: &pb.PolicyState{Plans: clusters[from].brain.accounts.save()}}}}
+		clusters[to].brain.InheritCosts(Costs(saved, from), to)
+		clusters[to].within("CPU-hours", clusters[to].status("big").CpuHours, wantHours, wantHours)
+	}
+	spend(a, 1)
+	spend(b, 10)
+	spend(c, 100)
+	move(a, b, 11)
+	move(a, b, 11)
+	spend(a, 1)
+	move(a, c, 102)
+	move(b, c, 112)
+	move(c, b, 112)
+	clusters[c].pass(saveEvery)
+	clusters[c].failOver()
+	move(b, c, 112)
 }

@@ -1,6 +1,10 @@
 package policy
 
-import pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+import (
+	"slices"
+
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
 
 // Inherit adds the withdrawals of a cluster that is being imported, and returns all that a save should now hold.
 func (b *Brain) Inherit(withdrawn []*pb.SavedWithdrawal) []*pb.SavedWithdrawal {
@@ -10,4 +14,67 @@ func (b *Brain) Inherit(withdrawn []*pb.SavedWithdrawal) []*pb.SavedWithdrawal {
 		}
 	}
 	return b.values.withdrawn.save(b.plans)
+}
+
+// Costs splits each of a saved state's accounts by the cluster that spent it. The origin own stands for the one that saved it.
+func Costs(saved *pb.PolicyState, own uint64) (costs []*pb.PlanCost) {
+	for _, service := range saved.GetServices() {
+		costs = append(costs, Costs(service.State, own)...)
+	}
+	for _, a := range restoreAccounts(saved.GetPlans()) {
+		costs = append(costs, a.parts(own)...)
+	}
+	return costs
+}
+
+func (a *account) parts(own uint64) []*pb.PlanCost {
+	rest := *a
+	for _, part := range a.imported {
+		rest.exchange(part, nil)
+	}
+	return append(slices.Clip(a.imported), &pb.PlanCost{
+		Origin: own, Name: a.name, Version: a.version,
+		CpuSeconds: rest.total.used, DeliveredSeconds: rest.total.delivered, Cost: rest.money, EnhancedReplies: rest.enhancedReplies(),
+	})
+}
+
+// exchange takes one part out of the totals and puts another in. Either may be nil.
+func (a *account) exchange(out, in *pb.PlanCost) {
+	a.total.used += in.GetCpuSeconds() - out.GetCpuSeconds()
+	a.total.delivered += in.GetDeliveredSeconds() - out.GetDeliveredSeconds()
+	a.money += in.GetCost() - out.GetCost()
+	a.replies += in.GetEnhancedReplies() - out.GetEnhancedReplies()
+}
+
+// InheritCosts adds another cluster's [Costs] to those of this one, whose origin is own, and returns the accounts that a save should now hold.
+// A cluster's costs only grow, so only the largest from each origin counts. Importing one again, or by way of another, adds nothing twice.
+func (b *Brain) InheritCosts(costs []*pb.PlanCost, own uint64) []*pb.SavedPlan {
+	for _, c := range costs {
+		if i := slices.IndexFunc(b.accounts, func(a *account) bool { return a.is(c.Name, c.Version) }); i >= 0 {
+			b.accounts[i].inherit(c, own)
+		} else if len(b.accounts) < maxAccounts {
+			a := &account{name: c.Name, version: c.Version}
+			a.inherit(c, own)
+			b.accounts = append(b.accounts, a)
+		}
+	}
+	return b.accounts.save()
+}
+
+func (a *account) inherit(c *pb.PlanCost, own uint64) {
+	sameOrigin := func(part *pb.PlanCost) bool { return part.Origin == c.Origin }
+	var held *pb.PlanCost
+	for _, part := range a.parts(own) {
+		if sameOrigin(part) {
+			held = part
+		}
+	}
+	if c.CpuSeconds <= held.GetCpuSeconds() && c.GetEnhancedReplies() <= held.GetEnhancedReplies() {
+		return
+	}
+	a.exchange(held, c)
+	a.uncounted = a.uncounted || c.EnhancedReplies == nil
+	if c.Origin != own {
+		a.imported = append(slices.DeleteFunc(slices.Clone(a.imported), sameOrigin), c)
+	}
 }

@@ -34,3 +34,16 @@ func (a *All) Inherit(withdrawn []*pb.SavedWithdrawal) (all []*pb.SavedWithdrawa
 	}
 	return append(all, a.list[0].Inherit(nil)...) // Those of plans that are gone come last, and are dropped first.
 }
+
+// InheritCosts is [policy.Brain.InheritCosts] for every service. It returns a state that holds them, or nil while some service has none to save.
+func (a *All) InheritCosts(costs []*pb.PlanCost, own uint64) *pb.PolicyState {
+	sorted := byOwner(a, costs, (*pb.PlanCost).GetName)
+	for _, s := range a.list {
+		if s.saved.GetTerms() == nil {
+			return nil
+		}
+		s.saved = proto.CloneOf(s.saved)
+		s.saved.Plans = s.InheritCosts(sorted[s], own)
+	}
+	return a.save()
+}

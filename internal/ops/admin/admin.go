@@ -146,9 +146,9 @@ func (c *Client) Bequest(ctx context.Context) (*ebbv1.Bequest, error) {
 	return c.rpc.Bequeath(ctx, &ebbv1.BequeathRequest{})
 }
 
-// Inherit adds another cluster's withdrawals. Given its signing key, it also has users hashed as they were there.
-func (c *Client) Inherit(ctx context.Context, withdrawals []*ebbv1.SavedWithdrawal, userKey []byte) error {
-	_, err := c.rpc.Inherit(ctx, &ebbv1.InheritRequest{Withdrawals: withdrawals, UserKey: userKey})
+// Inherit adds another cluster's withdrawals and costs. Given its signing key, it also has users hashed as they were there.
+func (c *Client) Inherit(ctx context.Context, req *ebbv1.InheritRequest) error {
+	_, err := c.rpc.Inherit(ctx, req)
 	return err
 }
 

@@ -72,7 +72,7 @@ func TestAllThatAClusterHoldsSurvivesItsImportAndARestart(t *testing.T) {
 			must(from.admin.Apply(ctx, admin.Author{}, []byte(testConfig)))
 			must(from.admin.Limit(ctx, admin.Author{}, 0.4))
 			must(from.admin.Stop(ctx, admin.Author{Who: "ann", Why: "p99"}))
-			must(0, from.admin.Inherit(ctx, []*pb.SavedWithdrawal{{Segment: "rich", Plan: "heavy", Version: "v7"}}, nil))
+			must(0, from.admin.Inherit(ctx, &pb.InheritRequest{Withdrawals: []*pb.SavedWithdrawal{{Segment: "rich", Plan: "heavy", Version: "v7"}}}))
 			answered, waiting := from.token(ctx), from.token(ctx)
 			from.record(ctx, answered)
 
