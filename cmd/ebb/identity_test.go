@@ -28,6 +28,7 @@ type machine struct {
 	t                *testing.T
 	addr, relay, dir string
 	program          string // another build of ebb, if set
+	id               string // in the flags of its latest server
 	server           *process
 }
 
@@ -46,6 +47,11 @@ func (m *machine) args(flags ...string) []string {
 
 func (all machines) start(flags ...string) {
 	for _, m := range all {
+		if id, told := strings.CutPrefix(flags[0], "--cluster="); told {
+			m.id = id
+		} else {
+			m.id = ""
+		}
 		if m.program == "" {
 			m.server = spawnEbb(m.t, m.args(flags...)...)
 		} else {
@@ -81,10 +87,13 @@ func (all machines) asGroups(id string) []string {
 	return []string{"--cluster=" + id, "--controllers", all.list(), "--ledgers", all.list()}
 }
 
+// id returns the one that the last of the machines was told, if any.
+func (all machines) id() string { return all[len(all)-1].id }
+
 // operate runs a command against all, which must succeed and say words.
 func (all machines) operate(words string, args ...string) string {
 	all[0].t.Helper()
-	return strings.TrimSpace(expect(all[0].t, 0, words, append(args, "--server", all.list(), "--timeout", patience.String())...))
+	return strings.TrimSpace(expect(all[0].t, 0, words, append(args, "--cluster="+all.id(), "--server", all.list(), "--timeout", patience.String())...))
 }
 
 func (all machines) awaitWhole() {
@@ -146,7 +155,7 @@ func startRecorder(t *testing.T, front *service) *recorder {
 func (r *recorder) requireAllIn(cluster machines) {
 	r.t.Helper()
 	r.finish()
-	ledger := must(ledgerclient.New(ledgerclient.Config{Addrs: strings.Split(cluster.list(), ",")}))
+	ledger := must(ledgerclient.New(ledgerclient.Config{Addrs: strings.Split(cluster.list(), ","), Transport: transport.Config{Cluster: cluster.id()}}))
 	defer ledger.Close()
 	for _, m := range cluster {
 		missing := r.count.Load()
@@ -279,7 +288,7 @@ func TestAClusterOfThreeMovesIntoOneOfFiveUnderLoadThoughTheImportIsKilled(t *te
 	three.operate("", "limit", "30%")
 	front := startService(t, transport.Config{Cluster: from}, callOverHTTP, three.relays()...)
 	records, move := startRecorder(t, front), []string{"import", "--from", three.list(), "--from-cluster", from, "--cluster", to}
-	expect(t, exitFailed, "this very cluster", "import", "--from", five.list(), "--server", five.list())
+	expect(t, exitFailed, "this very cluster", "import", "--from", five.list(), "--from-cluster", to, "--server", five.list(), "--cluster", to)
 	expect(t, exitFailed, "--config=replace", append(move, "--server", five.list())...)
 	awaitMore(t, "records after the refusal", &records.count, 20)
 
@@ -297,7 +306,33 @@ func TestAClusterOfThreeMovesIntoOneOfFiveUnderLoadThoughTheImportIsKilled(t *te
 	if err := startService(t, transport.Config{Cluster: to}, callOverHTTP, five.relays()...).Record(t.Context(), *front.token.Load(), 1); err != nil {
 		t.Errorf("a token of the source: %v", err)
 	}
-	expect(t, exitFailed, "retired", "import", "--from", five.list(), "--server", three.list())
+	expect(t, exitFailed, "retired", "import", "--from", five.list(), "--from-cluster", to, "--server", three.list(), "--cluster", from)
+}
+
+func TestAClusterThatWasGivenItsIDRequiresItOfServersAndOfCommandsWithSeveralAddresses(t *testing.T) {
+	slowtest.Sweep(t)
+	t.Parallel()
+	const refusal = "--cluster or EBB_CLUSTER (`ebb id --server ADDR` prints it"
+	all := newMachines(t, 4)
+	cluster, member, relay := all[:3], all[0], all[3]
+	id := cluster.create(true)
+	for _, command := range []string{"stop", "status", "members", "ledger", "value", "id"} {
+		expect(t, exitFailed, refusal, command, "--server", cluster.list())
+	}
+	expect(t, exitFailed, refusal, append([]string{"bootstrap"}, cluster.asGroups("")...)...)
+	expect(t, 0, id, "id", "--server", member.addr)
+	expect(t, 0, "Change 1", "config", "apply", writeFile(t, "ebb.yaml", modelConfig), "--server", member.addr, "--timeout", patience.String())
+	for _, listed := range []machines{cluster, cluster[:1]} {
+		expect(t, exitFailed, refusal, relay.args(append(listed.asGroups(""), "--role", "relay")...)...)
+	}
+	startRecorder(t, startService(t, transport.Config{}, callOverHTTP, cluster.relays()...)).requireAllIn(cluster)
+
+	cluster[:1].kill()
+	for _, member.dir = range []string{member.dir, t.TempDir()} {
+		expect(t, exitFailed, refusal, member.args(cluster.asGroups("")...)...)
+	}
+	cluster[:1].start(cluster.asGroups(id)...)
+	cluster.awaitWhole()
 }
 
 func TestOutcomesThatArePostedToAnotherClusterAreToBeSentAgain(t *testing.T) {

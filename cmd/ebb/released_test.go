@@ -65,7 +65,8 @@ func (r released) startWith(cfg server.Config) *server.Server {
 }
 
 func (r released) ledger(addr string) *ledgerclient.Client {
-	client := must(ledgerclient.New(ledgerclient.Config{Addrs: []string{addr}}))
+	as := transport.Config{Cluster: expect(r, 0, "", "id", "--server", addr)}
+	client := must(ledgerclient.New(ledgerclient.Config{Addrs: []string{addr}, Transport: as}))
 	r.Cleanup(func() { client.Close() })
 	return client
 }

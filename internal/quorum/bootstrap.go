@@ -85,11 +85,8 @@ func (n *Node) bootstrap(ctx context.Context, want identity.Group) (created bool
 	if n.probe().Roster != nil {
 		return false, nil
 	}
-	admin := Admin{Group: n.cfg.Group, ID: cmp.Or(n.cfg.ID, want), Transport: n.cfg.Transport}
-	if n.cfg.Peers[0] == n.cfg.Addr {
-		admin.ID = cmp.Or(admin.ID, n.fresh)
-	}
-	founders := &pb.QuorumRoster{Version: founding}
+	admin := Admin{Group: n.cfg.Group, ID: want, Transport: n.cfg.Transport}
+	founders := &pb.QuorumRoster{Version: founding, RequiresId: want.Known()}
 	var problem error
 	// This node answers for itself, so a group of one needs no network.
 	others := slices.DeleteFunc(slices.Clone(n.cfg.Peers), func(addr string) bool { return addr == n.cfg.Addr })
@@ -105,6 +102,8 @@ func (n *Node) bootstrap(ctx context.Context, want identity.Group) (created bool
 			problem = errors.Join(problem, fmt.Errorf("%w: the node at %s calls itself %s", errRefused, answer.addr, s.Addr))
 		case s.State != pb.QuorumState_QUORUM_STATE_EMPTY:
 			problem = errors.Join(problem, fmt.Errorf("%s is %s: %s", s.Addr, stateName(s.State), s.Detail))
+		case s.GivenId != want.Known():
+			problem = errors.Join(problem, fmt.Errorf("%w: only one of the command and %s has an id; give all the same one from `ebb id new`, with --cluster or EBB_CLUSTER", errRefused, s.Addr))
 		default:
 			founders.Seats = append(founders.Seats, &pb.QuorumSeat{Addr: s.Addr, Id: s.Id, Voter: true})
 		}
@@ -119,17 +118,18 @@ func (n *Node) bootstrap(ctx context.Context, want identity.Group) (created bool
 	case first != n.cfg.Addr:
 		return admin.bootstrapAt(ctx, first)
 	}
-	err = n.give(ctx, func(f *folder) error { return n.found(f, admin.ID, founders) })
+	err = n.give(ctx, func(f *folder) error { return n.found(f, founders) })
 	if errors.Is(err, errRefused) { // A parallel call came first.
 		return false, nil
 	}
 	return err == nil, err
 }
 
-func (n *Node) found(f *folder, group identity.Group, founders *pb.QuorumRoster) error {
+func (n *Node) found(f *folder, founders *pb.QuorumRoster) error {
 	if own := f.identity.Load(); own.Cluster != 0 || n.joinAs != 0 || seatOf(founders, own.Id) == nil {
 		return errRefused
 	}
+	group := cmp.Or(n.ID(), identity.NewGroup(len(founders.Seats)))
 	// The history has a number of its own, so that logs cannot mix even if an id is used twice.
 	if err := f.found(randomID(), []*pb.QuorumFork{{Parent: group.Name}}, founders); err != nil {
 		return err

@@ -216,7 +216,7 @@ func (f *folder) status(state pb.QuorumState) *pb.QuorumStatus {
 		Addr: f.cfg.Addr, Cluster: f.identity.Load().Cluster, Id: f.identity.Load().Id, State: state,
 		Term: f.log.HardState().Term, LastTerm: last.Term, LastIndex: last.Index, AppliedIndex: f.store.Applied().Index,
 		Roster: f.roster(), AdmittedBy: f.identity.Load().AdmittedBy, Forks: f.identity.Load().Forks,
-		Committed: entryAt(&terms, f.hardState(0).Commit), Peers: f.cfg.Peers, CanRetire: true,
+		Committed: entryAt(&terms, f.hardState(0).Commit), Peers: f.cfg.Peers, CanRetire: true, GivenId: f.cfg.ID.Known(),
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"slices"
 
 	"github.com/lanternfeed/ebb/internal/wire/identity"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -44,6 +45,8 @@ func (n *Node) identify(f *folder) error {
 	case own.Differs(n.cfg.ID):
 		return fmt.Errorf("%w: %s belongs to the cluster %v, not %v. If the id is right, %s",
 			errWrongFolder, n.cfg.Dir, id, identity.Half(n.cfg.Group, n.cfg.ID), rescue)
+	case n.lacksID(f.roster()):
+		return fmt.Errorf("%w: %s belongs to %v: %w", errWrongFolder, n.cfg.Dir, id, identity.ErrRequired)
 	case own.Size == 1 && !n.cfg.ID.Known() && len(n.cfg.Peers) > 1:
 		return fmt.Errorf("%w: %s belongs to the single-node cluster %v, but %d nodes are listed. If it is the cluster in use, list only this node. Otherwise %s",
 			errWrongFolder, n.cfg.Dir, id, len(n.cfg.Peers), rescue)
@@ -54,6 +57,18 @@ func (n *Node) identify(f *folder) error {
 		}
 	}
 	return nil
+}
+
+func (n *Node) lacksID(roster *pb.QuorumRoster) bool {
+	return roster.GetRequiresId() && !n.cfg.ID.Known()
+}
+
+// requireID makes the id compulsory once every member has been given it.
+func (r *replica) requireID() {
+	without := func(seat *pb.QuorumSeat) bool { return seat.Id != r.id && !r.heard[seat.Addr].GetGivenId() }
+	if !r.roster.RequiresId && r.cfg.ID.Known() && !slices.ContainsFunc(r.roster.Seats, without) {
+		r.proposeRoster("", &pb.QuorumRosterChange{BaseVersion: r.roster.Version, Seats: r.roster.Seats, RequiresId: true})
+	}
 }
 
 // within hides all that the nodes of other groups say, except that they hold another history.

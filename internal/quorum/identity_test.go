@@ -145,16 +145,52 @@ func TestAGroupIsCreatedOnlyUnderTheIDThatAllWereTold(t *testing.T) {
 		c.adjust = func(cfg *Config) { cfg.ID = id }
 		c.restart(c.hosts, hosts...)
 	}
-	told(identity.NewGroup(5), c.hosts...)
-	_, err := c.admin().Bootstrap(c.ctx())
-	wantError(t, err, "for a group of 5")
+	bootstrap := func(id identity.Group) error {
+		_, err := Admin{Group: "test", ID: id, Addrs: c.peers}.Bootstrap(c.ctx())
+		return err
+	}
+	five := identity.NewGroup(5)
+	told(five, c.hosts...)
+	wantError(t, bootstrap(five), "for a group of 5")
 	told(id, c.hosts[:2]...)
-	_, err = c.admin().Bootstrap(c.ctx())
-	wantError(t, err, "the same id")
+	wantError(t, bootstrap(id), "belongs to another cluster")
 	told(identity.Group{}, c.hosts[2])
-	must(c.admin().Bootstrap(c.ctx()))
+	wantError(t, bootstrap(id), c.hosts[2].addr+" has an id")
+	told(id, c.hosts[2])
+	wantError(t, bootstrap(identity.Group{}), "EBB_CLUSTER")
+	must(0, bootstrap(id))
 	if c.verify(); c.hosts[2].node().ID() != id {
 		t.Errorf("the group is %v, want %v", c.hosts[2].node().ID(), id)
+	}
+}
+
+func TestAGroupRequiresItsIDOnceEveryMemberHasBeenGivenIt(t *testing.T) {
+	slowtest.Sweep(t)
+	t.Parallel()
+	c := startCluster(t, 3)
+	last, untold := c.hosts[2], c.adjust
+	requires := func(h *host) bool { return h.node().probe().Roster.GetRequiresId() }
+	c.tell()
+	told := c.adjust
+	c.restart(c.hosts, c.except(last)...)
+	if c.verify(); slices.ContainsFunc(c.hosts, requires) {
+		t.Error("it is required before the last member has it")
+	}
+	c.restart(c.hosts, last)
+	c.adjust = untold
+	c.eventually("its folder is closed to a node with no id", func() bool {
+		s := last.node().probe()
+		return s.Roster.GetRequiresId() && s.GetFlushedIndex() >= s.Roster.Version
+	})
+	wantError(t, last.refuses(last.image()), "EBB_CLUSTER")
+	kill(last)
+	last.wipe()
+	start(last)
+	c.eventually("an empty node asks for the id", func() bool { return last.says("EBB_CLUSTER") })
+	c.adjust = told
+	c.restart(c.hosts, last)
+	if c.verify(); !requires(last) {
+		t.Error("a later change of the roster has lifted the requirement")
 	}
 }
 

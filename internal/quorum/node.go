@@ -32,7 +32,6 @@ type Node struct {
 	cfg    Config
 	anchor *anchor
 	peers  *peers
-	fresh  identity.Group // what a group that this node founds is called, unless it is told
 
 	closing context.Context
 	close   context.CancelCauseFunc
@@ -79,7 +78,7 @@ func Open(cfg Config) (*Node, error) {
 	}
 	n := &Node{
 		cfg: cfg, anchor: &anchor{fs: cfg.FS, dir: cfg.Dir}, damaged: wait.NewSignal(), orders: make(chan order),
-		fresh: identity.NewGroup(len(cfg.Peers)), status: &pb.QuorumStatus{Addr: cfg.Addr}, changed: make(chan struct{}), started: make(chan struct{}),
+		status: &pb.QuorumStatus{Addr: cfg.Addr}, changed: make(chan struct{}), started: make(chan struct{}),
 	}
 	n.cfg.FS = n.anchor.guarded()
 	if err := n.anchor.claim(true); err != nil {

@@ -75,6 +75,7 @@ func (r *replica) govern() {
 		}
 	}
 	r.needed.Store(needed)
+	r.requireID()
 }
 
 // whole says whether a learner has synced and applied everything that was committed a moment ago.

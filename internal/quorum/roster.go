@@ -74,7 +74,9 @@ func reseat(r *pb.QuorumRoster, addr string, seat *pb.QuorumSeat) *pb.QuorumRost
 
 // changed returns the roster that the entry at index makes of r.
 func changed(r *pb.QuorumRoster, change *pb.QuorumRosterChange, index uint64) *pb.QuorumRoster {
-	next := &pb.QuorumRoster{Version: index, Seats: change.Seats, Successor: cmp.Or(r.GetSuccessor(), change.Successor)}
+	next := &pb.QuorumRoster{
+		Version: index, Seats: change.Seats, Successor: cmp.Or(r.GetSuccessor(), change.Successor), RequiresId: r.GetRequiresId() || change.RequiresId,
+	}
 	seated := func(addr string) bool { return seatAt(next, addr) != nil }
 	former := slices.DeleteFunc(slices.Concat(r.GetFormer(), addrsOf(r)), seated)
 	next.Former = former[max(len(former)-maxFormer, 0):]

@@ -90,7 +90,7 @@ func (r *replica) status() *pb.QuorumStatus {
 		Term: max(r.hard.Term, r.leading.Term), LastTerm: last.Term, LastIndex: last.Index, AppliedIndex: r.applied.Index,
 		Proven: r.proven, Leader: r.leading.Leader, Roster: r.node.roster, AdmittedBy: own.AdmittedBy, Forks: own.Forks,
 		NeverCounted: !r.votes() && r.applied.Index >= commit, Committed: entryAt(&r.terms, commit), Peers: r.cfg.Peers, CanRetire: true,
-		FlushedIndex: new(r.flushed.Load()), SyncMs: uint64((time.Duration(r.slowness) * r.cfg.tick).Milliseconds()),
+		FlushedIndex: new(r.flushed.Load()), SyncMs: uint64((time.Duration(r.slowness) * r.cfg.tick).Milliseconds()), GivenId: r.cfg.ID.Known(),
 	}
 	// A follower's disk can stand in for any other's that is lost. Operators and rolling updates go by that.
 	switch {

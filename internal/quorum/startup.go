@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/lanternfeed/ebb/internal/quorum/raftlog"
+	"github.com/lanternfeed/ebb/internal/wire/identity"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -127,6 +128,10 @@ func (n *Node) assess(f *folder, heard statuses) (status *pb.QuorumStatus, ready
 	if next := heard.superseder(status); next != nil && status.Cluster != 0 {
 		n.floor = nil // It stays out if that node falls silent.
 		status.Detail = "holds a history that was given up when " + next.Addr + " was overridden or rebuilt"
+		return status, false
+	}
+	if n.lacksID(roster) {
+		status.Detail = identity.ErrRequired.Error()
 		return status, false
 	}
 	if n.joinAs == 0 && n.ownSeat(roster, status.Id) == nil {

@@ -70,12 +70,12 @@ func (c *Client) Follow(ctx context.Context) {
 	})
 }
 
-// inRounds repeats try, ever more patiently, until it succeeds, is denied permission, or ctx ends.
+// inRounds repeats try, ever more patiently, until it succeeds, is refused, or ctx ends.
 func inRounds(ctx context.Context, try func(patience time.Duration) error) error {
 	var cause error
 	for rounds := newRounds(); ; {
 		err := try(rounds.NextBackOff())
-		if err == nil || status.Code(err) == codes.PermissionDenied {
+		if err == nil || status.Code(err) == codes.PermissionDenied || errors.Is(err, identity.ErrRequired) {
 			return err
 		}
 		if deadline, bounded := ctx.Deadline(); cause == nil || ctx.Err() == nil && (!bounded || time.Until(deadline) > betweenRounds) {
@@ -111,6 +111,7 @@ func (l *leaderConn) find(ctx context.Context, patience time.Duration) (*ebbv1.L
 		}
 		return identity.Claim{
 			ID: id, Present: slices.Concat(where.GetControllers(), where.GetLedgers()), Former: slices.Concat(where.GetControllerHeld(), where.GetLedgerHeld()),
+			RequiresID: where.GetRequiresId() && len(l.given) > 1,
 		}, err
 	})
 	switch {

@@ -2,14 +2,18 @@ package server
 
 import (
 	"context"
+	"errors"
 	"strings"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/lanternfeed/ebb/internal/base/wait"
 	"github.com/lanternfeed/ebb/internal/wire/identity"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
+	"github.com/lanternfeed/ebb/transport"
 )
 
 // identityChecks refuse every call that is meant for another cluster, whatever its method.
@@ -45,4 +49,20 @@ func (s *Server) checkAddressee(ctx context.Context, method string) (err error) 
 		return status.Error(codes.Unavailable, err.Error())
 	}
 	return nil
+}
+
+// askIDEvery separates the rounds in which a server with no id looks for its groups, and bounds each question.
+const askIDEvery = time.Second
+
+// failIfIDRequired ends a server that has not been given the id of a group which requires it.
+func (s *Server) failIfIDRequired(ctx context.Context, group string, addrs []string) {
+	guard := identity.Guard{Pin: s.pin, Group: group, Dial: func(addr string) (*grpc.ClientConn, error) {
+		return s.cfg.Transport.GRPCClient(addr, transport.Server)
+	}}
+	for awake := len(addrs) > 0; awake && !s.ID().Group(group).Known(); awake = wait.Sleep(ctx, askIDEvery) {
+		if err := guard.Settle(ctx, addrs, askIDEvery); errors.Is(err, identity.ErrRequired) {
+			s.failed <- err
+			return
+		}
+	}
 }

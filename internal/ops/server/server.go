@@ -38,7 +38,7 @@ type Server struct {
 	controllers *admin.Client
 	ledgers     *ledgerclient.Client
 
-	failed  chan error
+	failed  chan error     // has room for the listener and each group
 	closers []func() error // run last to first
 	close   sync.Once
 }
@@ -55,7 +55,7 @@ func Start(cfg Config) (_ *Server, err error) {
 		cfg.Logger = slog.Default()
 	}
 	pin, _ := identity.NewPin(cfg.Transport.Cluster) // It was just checked.
-	s := &Server{cfg: cfg, pin: pin, failed: make(chan error, 2)}
+	s := &Server{cfg: cfg, pin: pin, failed: make(chan error, 3)}
 	defer func() {
 		if err != nil {
 			err = errors.Join(err, s.Close())

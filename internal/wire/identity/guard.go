@@ -102,7 +102,7 @@ func (g *Guard) Ask(ctx context.Context, given []string, addr string, conn grpc.
 		g.Doubt(addr)
 		return s, nil
 	}
-	if slices.Equal(given, []string{addr}) {
+	if slices.Equal(given, []string{addr}) && !s.GetRoster().GetRequiresId() {
 		g.Pin.Learn(Half(g.Group, Of(s)))
 	}
 	if err = g.Settle(ctx, given, patience); err == nil {
@@ -147,7 +147,7 @@ func (g *Guard) Settle(ctx context.Context, given []string, patience time.Durati
 
 // ClaimOf returns what a node of the named group says of it.
 func ClaimOf(group string, s *pb.QuorumStatus) Claim {
-	c := Claim{ID: Half(group, Of(s)), Former: slices.Clone(s.GetRoster().GetFormer())}
+	c := Claim{ID: Half(group, Of(s)), Former: slices.Clone(s.GetRoster().GetFormer()), RequiresID: s.GetRoster().GetRequiresId()}
 	for _, seat := range s.GetRoster().GetSeats() {
 		c.Present = append(c.Present, seat.GetAddr())
 	}

@@ -29,7 +29,7 @@ func TestParse(t *testing.T) {
 
 func TestAListOfAddressesStandsOnlyForAClusterThatHasHadThemAll(t *testing.T) {
 	claim := func(name uint64, present, former string) Claim {
-		return Claim{ID{Controller: Group{name, len(present)}}, strings.Split(present, ""), strings.Split(former, "")}
+		return Claim{ID: ID{Controller: Group{name, len(present)}}, Present: strings.Split(present, ""), Former: strings.Split(former, "")}
 	}
 	const own, other, nobody = 1, 2, 0
 	for name, c := range map[string]struct {

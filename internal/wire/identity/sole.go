@@ -15,12 +15,17 @@ import (
 // ErrAmbiguous means that a list of addresses does not say which cluster is meant.
 var ErrAmbiguous = errors.New("these addresses do not show which cluster is meant, so give its id with --cluster or EBB_CLUSTER")
 
+// ErrRequired refuses a process that has no id, in a cluster whose members have all been given it.
+var ErrRequired = errors.New("this cluster requires its id: give it with --cluster or EBB_CLUSTER (`ebb id --server ADDR` prints it, given one member's address)")
+
 // A Claim is what one server says of its cluster.
 type Claim struct {
 	// ID is zero if the server belongs to no cluster.
 	ID ID
 	// Present and Former are the addresses that the cluster has, and those that it has given up.
 	Present, Former []string
+	// RequiresID makes [Sole] fail with [ErrRequired] if this is the cluster that it finds.
+	RequiresID bool
 }
 
 // Sole is the rule for a process that has not been told its cluster's id. It returns the one cluster that has, or has had,
@@ -43,11 +48,11 @@ func Sole(ctx context.Context, addrs []string, ask func(context.Context, string)
 		heard = append(heard, <-arriving)
 		// A cluster that is at all the addresses now leaves no room for another, so a hung server delays nobody.
 		if found := heard.covering(addrs, false); len(found) == 1 && !heard.dissent(found[0].ID) {
-			return found[0].ID, found[0].addr, nil
+			return found[0].verdict()
 		}
 	}
 	if found := heard.covering(addrs, true); len(found) == 1 {
-		return found[0].ID, found[0].addr, nil
+		return found[0].verdict()
 	}
 	return heard.undecided(addrs)
 }
@@ -56,6 +61,13 @@ type answer struct {
 	Claim
 	addr string
 	err  error
+}
+
+func (a answer) verdict() (id ID, from string, err error) {
+	if a.RequiresID {
+		return ID{}, "", fmt.Errorf("%s: %w", a.addr, ErrRequired)
+	}
+	return a.ID, a.addr, nil
 }
 
 type answers []answer
