@@ -226,7 +226,7 @@ func (r released) checkGroups() {
 		r.checkRecords(addrs[0])
 		r.checkEstimates(addrs[0])
 		r.checkController(addrs[0])
-		cfg.Transport.Cluster = expect(r, 0, fmt.Sprintf("c%d-", len(addrs)), "id", "--server", strings.Join(addrs, ","))
+		cfg.Transport.Cluster = expect(r, 0, fmt.Sprintf("c%d-", len(addrs)), "id", "--cluster="+cfg.Transport.Cluster, "--server", strings.Join(addrs, ","))
 		for len(cfg.Ledgers) < 5 {
 			cfg.Ledgers = append(slices.Clip(cfg.Ledgers), freeAddr())
 		}
