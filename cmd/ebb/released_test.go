@@ -65,7 +65,8 @@ func (r released) startWith(cfg server.Config) *server.Server {
 }
 
 func (r released) ledger(addr string) *ledgerclient.Client {
-	client := must(ledgerclient.New(ledgerclient.Config{Addrs: []string{addr}}))
+	as := transport.Config{Cluster: expect(r, 0, "", "id", "--server", addr)}
+	client := must(ledgerclient.New(ledgerclient.Config{Addrs: []string{addr}, Transport: as}))
 	r.Cleanup(func() { client.Close() })
 	return client
 }
@@ -225,7 +226,7 @@ func (r released) checkGroups() {
 		r.checkRecords(addrs[0])
 		r.checkEstimates(addrs[0])
 		r.checkController(addrs[0])
-		cfg.Transport.Cluster = expect(r, 0, fmt.Sprintf("c%d-", len(addrs)), "id", "--server", strings.Join(addrs, ","))
+		cfg.Transport.Cluster = expect(r, 0, fmt.Sprintf("c%d-", len(addrs)), "id", "--cluster="+cfg.Transport.Cluster, "--server", strings.Join(addrs, ","))
 		for len(cfg.Ledgers) < 5 {
 			cfg.Ledgers = append(slices.Clip(cfg.Ledgers), freeAddr())
 		}
