@@ -61,3 +61,16 @@ Only 3 of the 795 left over 1 ms after their baseline. Late plans' replies left 
 **The likeliest cause is short stalls of single hosts that come from the machine or the rig.** This is not proved. What stalls them was not measured, and extra work on hosts 6 and 11 was not examined.
 No interleaved run was made, so the failure stands and is not [put down to the machine](../docs/lab.md#on-a-noisy-machine). The earlier break from 40 to 45 s did not recur on its three seeds.
 Between 12 and 14% of `heavy` attempts were late from 20 s on, so that problem remains.
+
+## `steady` against the first working version
+
+491f93ee alternated with ea5f534 on one fresh VM: `ebb lab run steady --duration 55 --seed S --pairs 1 --no-more-pairs`. Only the end of each report was kept, so harvest is the sum of the plans' rows, and an inconclusive verdict cannot be told from a pass.
+
+| Seed | ea5f534 | 491f93ee | Seconds that the VM's cores waited for the host's |
+|---|---|---|---|
+| 1000, a warm-up of 35 s | 0.178 | **Broke a promise**, with next to no extra work | 560 and 234 |
+| 1001 | 0.593, and **broke a promise** | 0.655 | 86 and 7 |
+| 1002 | 0.608 | 0.679 | 3 and 0.4 |
+| 1003 | 0.634 | 0.675 | 0.5 and 0.4 |
+
+The gain of 0.06 is all from `deep`: 0.206 against 0.149. It wastes three times as much CPU, 1.5 cores against 0.5.
