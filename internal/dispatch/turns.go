@@ -8,7 +8,7 @@ import (
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
-// A plan is admitted if its turn at a store should come within turnPatience of the time that it has left.
+// A plan is admitted if its turn at a store should come within turnPatience of the time that it has left, or sooner if it bids little.
 const turnPatience = 0.25
 
 // reading is one plan's use of one store. The plan reads only in its turns, and asks for each.
@@ -30,7 +30,7 @@ type reading struct {
 // storesHaveRoom reports whether every store that an order reads can give it a turn soon enough.
 func (c *Cell) storesHaveRoom(o *order) bool {
 	for _, st := range o.stages {
-		if s := st.store; s != nil && s.wait(c.now) > scale(o.cutoff.Sub(c.now), turnPatience) {
+		if s := st.store; s != nil && s.wait(c.now) > scale(o.cutoff.Sub(c.now), turnPatience*s.usual.standing(o.Order, st.cost)) {
 			if !o.AskOnly {
 				s.report.Refused++
 			}

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -127,5 +128,37 @@ func TestAPlanIsRefusedIfItsTurnWouldComeLate(t *testing.T) {
 	}
 	if r.wait(time.Second); r.stores[0].backlog != 0 || len(r.stores[0].waiting) > 0 {
 		t.Errorf("plans that were never heard of again are still counted: %+v", r.stores[0])
+	}
+}
+
+func TestALowBidTakesAFreeTurnButLeavesTheQueueToHighOnes(t *testing.T) {
+	const charge, low, high = 10, 11, 100
+	r := newRig(t)
+	admits := func(value, charge float64, askOnly bool) bool {
+		id, o := uint64(len(r.told))+1, r.order(redis)
+		o.Awaits, o.AskOnly, o.Value, o.Charge = !askOnly, askOnly, value, charge
+		r.send(id, o, nil)
+		return r.about(id).Verdict != pb.Verdict_VERDICT_STORE_BUSY
+	}
+	for _, id := range r.openStore() {
+		r.returns(id)
+	}
+	if r.wait(20 * ms); !admits(high, charge, true) || !admits(low, charge, false) {
+		t.Fatal("an idle store refused a plan")
+	}
+	for waiting := range 20 {
+		if !admits(high, charge, false) {
+			t.Fatalf("a high bid was refused with %d waiting", waiting)
+		}
+	}
+	if admits(low, charge, false) || admits(low, charge, true) {
+		t.Error("a low bid may join a long queue, in one arm of the experiment or both")
+	}
+	if !admits(1, 0, false) {
+		t.Error("an order that explores was judged by its value")
+	}
+	admits(math.Inf(1), math.Inf(1), true)
+	if admits(math.Inf(1), charge, true); !admits(high, charge, false) || admits(low, charge, false) {
+		t.Error("absurd bids changed who is admitted")
 	}
 }

@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// A window admits plans as they come, and rests after slow reads, so offering it its whole limit would crowd out the valuable ones.
+	// A window is offered more than its limit, so that a plan is waiting when a turn is free. Its dispatcher turns the least valuable away.
 	// Each is taken to have growingRoom beyond its limit, so that one that has shrunk gets plans enough to recover.
-	overbookStore, growingRoom = 0.85, 0.25
+	overbookStore, growingRoom = 1.3, 0.25
 	// A step's reads are summed up in at most readsPerStep, so that no one step decides a store's distance.
 	readsPerStep = 3
 	// readerMemory is for how long an endpoint is taken to read a store after it was last seen to.
