@@ -30,6 +30,9 @@ type HostConfig struct {
 	Gate *gate.Config
 	// Store makes it run every call to its end, even one that its caller has given up.
 	Store bool
+	// Poll, if set, is called between slices of burning. With no gate and no spare
+	// thread, that is the host's chance to queue calls as they arrive.
+	Poll func()
 	// Batch, if its Max is set, makes it a model server. Neither that nor a store has a Gate.
 	Batch Batch
 	// Intercept, if set, wraps every call to the baseline address, as a limiter of the service's own would.

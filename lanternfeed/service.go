@@ -133,7 +133,7 @@ type ranFunc = func(start time.Time, cpu time.Duration, finished bool)
 // run queues a call, computes its answer and spends its cost. If it got a core, ran is told.
 func (s service) run(ctx context.Context, job *pb.Job, cost time.Duration, compute func(*task), ran ranFunc) error {
 	h := s.host
-	task := task{faults: h.Faults, left: cost, yields: h.gate != nil}
+	task := task{faults: h.Faults, left: cost, yields: h.gate != nil, poll: h.cfg.Poll}
 	if s.gated {
 		// A gate does not say which core it gives.
 		task.core = int(ranking.Mix(job.GetRequest()+uint64(job.GetPart())) % uint64(cap(h.cores)))

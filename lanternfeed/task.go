@@ -28,6 +28,7 @@ type task struct {
 	faults *Faults
 	core   int
 	yields bool          // the host has a gate
+	poll   func()        // may be nil
 	left   time.Duration // at speed 1
 	cpu    time.Duration
 	// overrun is how long a virtual core was held past its call's end. A call that was
@@ -64,6 +65,9 @@ func (t *task) burn(ctx context.Context) error {
 	for needs := t.needs(); needs > time.Microsecond; needs = t.needs() {
 		if err := t.yield(ctx); err != nil {
 			return err
+		}
+		if t.poll != nil {
+			t.poll()
 		}
 		start := time.Now()
 		t.spend(spin(min(needs, slice), func() time.Duration { return time.Since(start) }))

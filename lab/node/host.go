@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/gate"
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/base/netpoll"
 	"github.com/lanternfeed/ebb/lab/feed"
 	"github.com/lanternfeed/ebb/lab/raw"
 	"github.com/lanternfeed/ebb/lab/scenario"
@@ -13,6 +15,10 @@ import (
 	"github.com/lanternfeed/ebb/lanternfeed"
 	"github.com/lanternfeed/ebb/lanternfeed/ranking"
 )
+
+// storePoll is how often a busy store reads its sockets, and so how nearly it serves in order of arrival.
+// A thread for that would compete with the calls for their core (journal/a-store-with-one-thread.md).
+const storePoll = 200 * time.Microsecond
 
 var ebbPools = map[scenario.Pool]string{
 	scenario.Serving: lanternfeed.ServingPool, scenario.Feature: lanternfeed.FeaturePool, scenario.Opportunistic: lanternfeed.ReplicaPool,
@@ -40,6 +46,9 @@ func (n *node) hostConfig() lanternfeed.HostConfig {
 		Listen: n.listenOn(addr), Wire: lanternfeed.Wire{Transport: n.transport(addr, n.Zone), GRPC: n.GRPC},
 		Cores: n.Shape.HostCores, Costs: feed.Costs(n.fleet.Scenario), Timed: n.Timed, Seed: n.Seed + uint64(n.Host)<<32,
 		Store: pool == scenario.Feature && n.backends.FeatureHosts != lanternfeed.Gated, OnExtra: n.reportWork,
+	}
+	if cfg.Store {
+		cfg.Poll = func() { netpoll.Poll(mono.Now(), storePoll) }
 	}
 	if pool == scenario.Opportunistic {
 		cfg.Batch = n.backends.Batch

@@ -79,7 +79,7 @@ func assignCores(seats []*seat, cores []int, hostCores int, timed bool) (coreMap
 			s.procs = min(len(m.lab), maxServerProcs)
 		case s.Role == node.Host && !hostsShare:
 			s.cores, s.procs, forHosts = forHosts[:hostCores], hostCores, forHosts[hostCores:]
-			if s.ungated {
+			if s.batches {
 				s.procs++ // One thread takes calls in as they arrive.
 			}
 		case s.host != nil: // Hosts come first.

@@ -32,8 +32,8 @@ type seat struct {
 	cores []int
 	// procs is its GOMAXPROCS.
 	procs int
-	// ungated is set on a host that has no gate to look at the network while it burns.
-	ungated bool
+	// batches is set on a model server, which does not look at the network while it burns.
+	batches bool
 	// proxy is the seat that shares a model server's fate, if it has one. host is the seat whose cores a proxy or a neighbor shares.
 	proxy, host *seat
 }
@@ -115,7 +115,7 @@ func layOut(f *scenario.Fleet, setup *node.Setup, m *Machines) []*seat {
 	service, crowded := &f.Scenario.Service, possibleEvents(f).Only(scenario.Neighbor)
 	for _, h := range f.Hosts {
 		s := &seat{Spec: node.Spec{Name: h.Name, Role: node.Host, Host: h.Index, Zone: h.Zone, HasNeighbor: len(crowded.OnHost(h.Index)) > 0}}
-		s.ungated = h.Pool == scenario.Feature && service.FeatureHosts != scenario.Gated || h.Pool == scenario.Opportunistic && service.Batch != nil
+		s.batches = h.Pool == scenario.Opportunistic && service.Batch != nil
 		switch {
 		case m.WholeCells:
 			s.machine = clients.first + h.Cell
