@@ -122,3 +122,12 @@ func TestServersWithoutGates(t *testing.T) {
 		}
 	}
 }
+
+func TestAStorePollsWhileItBurns(t *testing.T) {
+	polls := 0
+	h := &Host{Faults: newFaults(0), cores: newCores(1), cfg: HostConfig{Store: true, Poll: func() { polls++ }}}
+	_, err := service{host: h}.Features(t.Context(), &pb.FeaturesRequest{Job: &pb.Job{Size: 1, CostNs: uint64(20 * slice)}})
+	if must(t, err); polls < 18 || polls > 20 { // A slice overruns by less than gap.
+		t.Errorf("a call of 20 slices polled %d times", polls)
+	}
+}
