@@ -3,6 +3,7 @@ package quorum
 import (
 	"context"
 	"crypto/rand"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,6 +14,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/lanternfeed/ebb/internal/quorum/raftlog"
 )
 
 // The benchmarks use the shipped timing, with three nodes in one process.
@@ -126,4 +130,48 @@ func BenchmarkRejoin(b *testing.B) {
 	b.ReportMetric(time.Since(from).Seconds(), "s")
 	b.ReportMetric(float64(b.N)*batchSize/1e6, "MB")
 	b.ReportMetric(0, "ns/op")
+}
+
+// forgetful is a state machine that stores nothing, so that only the log takes room.
+type forgetful struct{}
+
+func (forgetful) Load(pebble.Reader) error { return nil }
+
+func (forgetful) Apply(pebble.Reader, *pebble.Batch, []byte) ([]byte, error) { return nil, nil }
+
+// BenchmarkHeldLog hangs a follower's disk while 3.75 GiB are written, and then 4.5 GiB. The leader must
+// hold all of the first for it, and only 4 GiB of the second. It needs 9 GiB free, on a disk of 16 GiB or more.
+func BenchmarkHeldLog(b *testing.B) {
+	const limit, slack = 4 << 30, 64 << 20 // The log is cut by whole segments.
+	var hung sync.Map
+	root := b.TempDir()
+	c := startCluster(b, 3, shippedTiming, onDisk(root), func(cfg *Config) {
+		cfg.StateMachine, cfg.FS = forgetful{}, errorfs.Wrap(cfg.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if until, ok := hung.Load(cfg.Addr); ok && op.Kind == errorfs.OpFileSyncData {
+				<-until.(context.Context).Done()
+			}
+			return nil
+		}))
+	})
+	data := make([]byte, 1<<20)
+	for b.Loop() {
+		for _, written := range []uint64{limit - 256<<20, limit + 512<<20} {
+			leader := c.leader()
+			behind, log := c.except(leader)[0], leader.node().latest().folder.log
+			hanging, release := context.WithCancel(b.Context())
+			hung.Store(behind.addr, hanging)
+			var held uint64 // at most, since the leader lets go once the follower needs a copy anyway
+			for range written >> 20 {
+				must(leader.node().Propose(b.Context(), data))
+				held = max(held, raftlog.FolderBytes(vfs.Default, filepath.Join(root, leader.addr, logDir)))
+			}
+			reaches := log.Base() <= behind.node().latest().folder.log.Last().Index
+			release()
+			if want := min(written, limit); held < want || held > want+slack || reaches != (written < limit) {
+				b.Errorf("of %d MiB, the leader holds %d; they reach back to the follower: %v", written>>20, held>>20, reaches)
+			}
+			c.heal()
+			b.ReportMetric(float64(held>>20), fmt.Sprintf("MiB-held-of-%d", written>>20))
+		}
+	}
 }
