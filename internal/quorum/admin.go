@@ -130,17 +130,16 @@ func invoke[Q, R any](ctx context.Context, a Admin, addr string, timeout time.Du
 
 // retry tries each address in turn until one succeeds or refuses, or ctx ends.
 func retry(ctx context.Context, addrs func() []string, try func(addr string) error) error {
-	last := errors.New("no address was given")
+	var last error
 	for awake := true; awake; awake = wait.Sleep(ctx, adminRetry) {
 		for _, addr := range addrs() {
 			err := try(addr)
-			silent := errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled)
-			if code := status.Code(err); !silent && code != codes.Unavailable && code != codes.DeadlineExceeded && code != codes.Canceled {
+			if code := status.Code(err); code != codes.Unavailable && code != codes.DeadlineExceeded && code != codes.Canceled {
 				return err
-			} else if code == codes.Unavailable || ctx.Err() == nil {
+			} else if last == nil || ctx.Err() == nil {
 				last = fmt.Errorf("%s: %s", addr, status.Convert(err).Message())
 			}
 		}
 	}
-	return fmt.Errorf("%w; last: %w", context.Cause(ctx), last)
+	return fmt.Errorf("%w; last: %w", context.Cause(ctx), cmp.Or(last, errors.New("no address was given")))
 }

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"slices"
 
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/lanternfeed/ebb/internal/wire/identity"
@@ -30,20 +29,14 @@ func (a Admin) Bootstrap(ctx context.Context) (created bool, err error) {
 
 // oneGroup says whether the nodes that were asked have a group. It fails unless
 // they all belong in that one, or would belong in the one that any of them founded.
-func oneGroup(answers []answer) (exists bool, err error) {
+func oneGroup(answers []answer) (exists bool, silent error) {
 	var newest *pb.QuorumStatus
-	var silent error
 	var named []*pb.QuorumStatus
 	for _, answer := range answers {
-		switch s, code := answer.status, status.Code(answer.err); {
-		case s != nil:
-			if named = append(named, s); s.Roster.GetVersion() > newest.GetRoster().GetVersion() {
-				newest = s
-			}
-		case code == codes.Unknown: // It timed out.
-			silent = status.Errorf(codes.Unavailable, "cannot tell whether %s is empty: %v", answer.addr, answer.err)
-		default:
-			silent = status.Errorf(code, "cannot tell whether %s is empty: %s", answer.addr, status.Convert(answer.err).Message())
+		if s := answer.status; s == nil {
+			silent = answer.unknown()
+		} else if named = append(named, s); s.Roster.GetVersion() > newest.GetRoster().GetVersion() {
+			newest = s
 		}
 	}
 	for _, s := range named {
@@ -64,6 +57,11 @@ func oneGroup(answers []answer) (exists bool, err error) {
 	return false, silent
 }
 
+// unknown keeps the code of a probe that failed, which says whether to try again.
+func (a answer) unknown() error {
+	return status.Errorf(status.Code(a.err), "cannot tell whether %s is empty: %s", a.addr, status.Convert(a.err).Message())
+}
+
 func (a Admin) bootstrapAt(ctx context.Context, addr string) (bool, error) {
 	reply, err := invoke(a.addressed(ctx), a, addr, changeTimeout, pb.QuorumClient.Bootstrap, &pb.QuorumRequest{Group: a.Group})
 	return reply.GetCreated(), err
@@ -82,41 +80,33 @@ func (n *Node) BootstrapAlone(ctx context.Context) {
 // peer may do so, which makes parallel calls safe. The others find themselves in
 // its roster by their random ids, which a wiped node no longer has.
 func (n *Node) bootstrap(ctx context.Context, want identity.Group) (created bool, err error) {
-	if n.probe().Roster != nil {
+	admin, peers := Admin{Group: n.cfg.Group, ID: want, Transport: n.cfg.Transport}, n.cfg.Peers
+	switch {
+	case n.probe().Roster != nil:
 		return false, nil
+	case len(peers)%2 == 0:
+		return false, fmt.Errorf("%w: a group is founded with 1, 3 or 5 nodes, not %d", errRefused, len(peers))
+	case want.Known() && len(peers) != want.Size:
+		return false, fmt.Errorf("%w: the id is for a group of %d, and %s was started with the list %v", errRefused, want.Size, n.cfg.Addr, peers)
+	case peers[0] != n.cfg.Addr:
+		return admin.bootstrapAt(ctx, peers[0])
 	}
-	admin := Admin{Group: n.cfg.Group, ID: want, Transport: n.cfg.Transport}
 	founders := &pb.QuorumRoster{Version: founding, RequiresId: want.Known()}
-	var problem error
 	// This node answers for itself, so a group of one needs no network.
-	others := slices.DeleteFunc(slices.Clone(n.cfg.Peers), func(addr string) bool { return addr == n.cfg.Addr })
-	for _, answer := range append([]answer{{addr: n.cfg.Addr, status: n.probe()}}, admin.ask(admin.addressed(ctx), others)...) {
+	for _, answer := range append([]answer{{addr: peers[0], status: n.probe()}}, admin.ask(admin.addressed(ctx), peers[1:])...) {
 		switch s := answer.status; {
-		case status.Code(answer.err) == codes.FailedPrecondition:
-			problem = errors.Join(problem, fmt.Errorf("%w: %s; give the command and every server the same id", errRefused, status.Convert(answer.err).Message()))
-		case answer.err != nil:
-			problem = errors.Join(problem, fmt.Errorf("cannot tell whether %s is empty: %w", answer.addr, answer.err))
+		case s == nil:
+			return false, answer.unknown()
 		case s.Roster != nil:
 			return false, nil
 		case s.Addr != answer.addr:
-			problem = errors.Join(problem, fmt.Errorf("%w: the node at %s calls itself %s", errRefused, answer.addr, s.Addr))
+			return false, fmt.Errorf("%w: the node at %s calls itself %s", errRefused, answer.addr, s.Addr)
 		case s.State != pb.QuorumState_QUORUM_STATE_EMPTY:
-			problem = errors.Join(problem, fmt.Errorf("%s is %s: %s", s.Addr, stateName(s.State), s.Detail))
+			return false, fmt.Errorf("%s is %s: %s", s.Addr, stateName(s.State), s.Detail)
 		case s.GivenId != want.Known():
-			problem = errors.Join(problem, fmt.Errorf("%w: only one of the command and %s has an id; give all the same one from `ebb id new`, with --cluster or EBB_CLUSTER", errRefused, s.Addr))
-		default:
-			founders.Seats = append(founders.Seats, &pb.QuorumSeat{Addr: s.Addr, Id: s.Id, Voter: true})
+			return false, fmt.Errorf("%w: only one of the command and %s has an id; give all the same EBB_CLUSTER, from `ebb id new`", errRefused, s.Addr)
 		}
-	}
-	switch first := n.cfg.Peers[0]; {
-	case len(n.cfg.Peers)%2 == 0:
-		return false, fmt.Errorf("%w: a group is founded with 1, 3 or 5 nodes, not %d", errRefused, len(n.cfg.Peers))
-	case admin.ID.Known() && len(n.cfg.Peers) != admin.ID.Size:
-		return false, fmt.Errorf("%w: the id is for a group of %d, and %s was started with the list %v", errRefused, admin.ID.Size, n.cfg.Addr, n.cfg.Peers)
-	case problem != nil:
-		return false, problem
-	case first != n.cfg.Addr:
-		return admin.bootstrapAt(ctx, first)
+		founders.Seats = append(founders.Seats, &pb.QuorumSeat{Addr: answer.addr, Id: answer.status.Id, Voter: true})
 	}
 	err = n.give(ctx, func(f *folder) error { return n.found(f, founders) })
 	if errors.Is(err, errRefused) { // A parallel call came first.

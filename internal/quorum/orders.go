@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -76,14 +78,11 @@ func (n *Node) stopWaiting(f *folder) error {
 
 // rebuild refuses where it can see that it is needless, or that another node would lose less.
 func (n *Node) rebuild(ctx context.Context) error {
-	own, heard := n.probe(), n.peers.heard()
-	switch {
-	case own.Leader != "":
-		return fmt.Errorf("%w: the group has a leader, %s", errRefused, own.Leader)
-	case own.AppliedIndex == 0:
+	own := n.probe()
+	if own.AppliedIndex == 0 {
 		return noData(own)
 	}
-	for _, s := range heard {
+	for _, s := range slices.AppendSeq([]*pb.QuorumStatus{own}, maps.Values(n.peers.heard())) {
 		switch {
 		case s.Cluster != own.Cluster:
 		case s.Leader != "":

@@ -11,6 +11,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/lanternfeed/ebb/internal/base/wait"
 	"github.com/lanternfeed/ebb/internal/wire/identity"
@@ -210,7 +212,7 @@ func exchange[Q, R any](ctx context.Context, conn *grpc.ClientConn, timeout time
 	defer closeWith(ctx, conn)()
 	reply, err := m(pb.NewQuorumClient(conn), ctx, request)
 	if err != nil && ctx.Err() != nil {
-		err = fmt.Errorf("no answer: %w", ctx.Err())
+		err = status.Errorf(codes.Unavailable, "no answer: %v", ctx.Err())
 	}
 	return reply, err
 }

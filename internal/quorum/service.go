@@ -48,11 +48,10 @@ func (s *service) node(ctx context.Context, group string, roles ...transport.Rol
 
 // statusOf gives Unavailable to whatever a retry may mend.
 func statusOf(err error) error {
-	switch {
-	case err == nil:
-		return nil
-	case errors.Is(err, errRefused):
+	if errors.Is(err, errRefused) {
 		return status.Error(codes.FailedPrecondition, err.Error())
+	} else if code := status.Code(err); code == codes.OK || code == codes.FailedPrecondition || code == codes.InvalidArgument {
+		return err
 	}
 	return status.Error(codes.Unavailable, err.Error())
 }
@@ -144,43 +143,40 @@ func (s *service) Bootstrap(ctx context.Context, req *pb.QuorumRequest) (*pb.Quo
 	return &pb.QuorumBootstrapReply{Created: created}, statusOf(err)
 }
 
-func (s *service) Replace(ctx context.Context, req *pb.QuorumReplaceRequest) (*pb.QuorumReply, error) {
-	n, err := s.node(ctx, req.Group, transport.Operator)
+// operate runs an operator's request on the group's node.
+func (s *service) operate(ctx context.Context, group string, do func(*Node, context.Context) error) (*pb.QuorumReply, error) {
+	n, err := s.node(ctx, group, transport.Operator)
 	if err != nil {
 		return nil, err
 	}
-	if req.OldAddr == "" || req.NewAddr == "" {
-		return nil, status.Error(codes.InvalidArgument, "a group's size is fixed: for another size, create a new cluster and run `ebb import`")
-	}
-	if _, _, err := net.SplitHostPort(req.NewAddr); err != nil {
-		return nil, status.Errorf(codes.InvalidArgument, "the new address must be host:port: %v", err)
-	}
-	return &pb.QuorumReply{}, statusOf(n.lead(ctx, func(r *replica) (bool, error) { return r.replace(req.OldAddr, req.NewAddr) }))
+	return &pb.QuorumReply{}, statusOf(do(n, ctx))
+}
+
+func (s *service) Replace(ctx context.Context, req *pb.QuorumReplaceRequest) (*pb.QuorumReply, error) {
+	return s.operate(ctx, req.Group, func(n *Node, ctx context.Context) error {
+		if req.OldAddr == "" || req.NewAddr == "" {
+			return status.Error(codes.InvalidArgument, "a group's size is fixed: for another size, create a new cluster and run `ebb import`")
+		}
+		if _, _, err := net.SplitHostPort(req.NewAddr); err != nil {
+			return status.Errorf(codes.InvalidArgument, "the new address must be host:port: %v", err)
+		}
+		return n.lead(ctx, func(r *replica) (bool, error) { return r.replace(req.OldAddr, req.NewAddr) })
+	})
 }
 
 func (s *service) Retire(ctx context.Context, req *pb.QuorumRetireRequest) (*pb.QuorumReply, error) {
-	n, err := s.node(ctx, req.Group, transport.Operator)
-	if err != nil {
-		return nil, err
-	}
-	if successor, _ := identity.Parse(req.Successor); !successor.Known() || successor.Group(req.Group) == n.ID() {
-		return nil, status.Errorf(codes.InvalidArgument, "%q is not the id of another cluster", req.Successor)
-	}
-	return &pb.QuorumReply{}, statusOf(n.lead(ctx, func(r *replica) (bool, error) { return r.retire(req) }))
+	return s.operate(ctx, req.Group, func(n *Node, ctx context.Context) error {
+		if successor, _ := identity.Parse(req.Successor); !successor.Known() || successor.Group(req.Group) == n.ID() {
+			return status.Errorf(codes.InvalidArgument, "%q is not the id of another cluster", req.Successor)
+		}
+		return n.lead(ctx, func(r *replica) (bool, error) { return r.retire(req) })
+	})
 }
 
 func (s *service) Override(ctx context.Context, req *pb.QuorumRequest) (*pb.QuorumReply, error) {
-	n, err := s.node(ctx, req.Group, transport.Operator)
-	if err != nil {
-		return nil, err
-	}
-	return &pb.QuorumReply{}, statusOf(n.override(ctx))
+	return s.operate(ctx, req.Group, (*Node).override)
 }
 
 func (s *service) Rebuild(ctx context.Context, req *pb.QuorumRequest) (*pb.QuorumReply, error) {
-	n, err := s.node(ctx, req.Group, transport.Operator)
-	if err != nil {
-		return nil, err
-	}
-	return &pb.QuorumReply{}, statusOf(n.rebuild(ctx))
+	return s.operate(ctx, req.Group, (*Node).rebuild)
 }
