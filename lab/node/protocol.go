@@ -69,6 +69,8 @@ type Setup struct {
 	PossibleRules []fault.Rule
 	FaultyDisks   bool
 
+	// Cluster is the id that the servers and the lab are given, if any.
+	Cluster string
 	// Hosts are by index in the fleet.
 	Hosts                        []HostAddrs
 	Controllers, Relays, Ledgers []string
@@ -78,7 +80,7 @@ type Setup struct {
 
 // Transport is how the lab itself reaches nodes. It is in no zone, and its links have no faults.
 func (s *Setup) Transport() transport.Config {
-	return s.distance(fault.NoZone).Apply(transport.Config{Insecure: s.Insecure})
+	return s.distance(fault.NoZone).Apply(transport.Config{Insecure: s.Insecure, Cluster: s.Cluster})
 }
 
 func (s *Setup) distance(zone int) fault.Distance {

@@ -19,6 +19,7 @@ func (n *node) runServer() (err error) {
 		Controllers: n.Controllers, Ledgers: n.Ledgers, Transport: n.transport(n.Addr, n.Zone), Zone: n.fleet.Zones[n.Zone].Name,
 		DataDir: n.Dir, InitialConfig: n.Config, NoDetection: n.NoDetection, WallClock: n.clock.Now,
 	}
+	cfg.Transport.Cluster = n.Cluster
 	if n.Role == Relay {
 		replicas, self := n.replicasByGate(), slices.Index(n.Relays, n.Addr)
 		cfg.OnGate = func(addr string, using bool) {

@@ -3,10 +3,12 @@ package rig
 import (
 	"cmp"
 	"fmt"
+	"hash/fnv"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/wire/identity"
 	"github.com/lanternfeed/ebb/lab/feed"
 	"github.com/lanternfeed/ebb/lab/node"
 	"github.com/lanternfeed/ebb/lab/raw"
@@ -58,6 +60,7 @@ func (o *Options) newPlan(pair int, arm raw.Arm) (*plan, error) {
 		return nil, err
 	}
 	p.seats = layOut(fleet, &p.setup, &o.Machines)
+	p.setup.Cluster = identity.ID{Controller: p.groupOf(node.Controller), Ledger: p.groupOf(node.Ledger)}.String()
 	for _, s := range p.seats {
 		if s.machine == o.Machines.Index {
 			p.local = append(p.local, s)
@@ -137,4 +140,18 @@ func (p *plan) whoRunsWhat() string {
 		kinds[i] = fmt.Sprintf("%s %d-%d", kind, slices.Min(machines[kind]), slices.Max(machines[kind]))
 	}
 	return strings.Join(kinds, ", ")
+}
+
+// groupOf names the group of a role's servers, if it has any. Many machines must agree on that without asking each other.
+func (p *plan) groupOf(role node.Role) identity.Group {
+	size := len(p.withRole(role))
+	switch {
+	case size == 0:
+		return identity.Group{}
+	case !p.many():
+		return identity.NewGroup(size)
+	}
+	name := fnv.New64a()
+	fmt.Fprintln(name, p.Machines.Start.Unix(), p.pair, p.arm, role)
+	return identity.Group{Name: name.Sum64() | 1, Size: size}
 }

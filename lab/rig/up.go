@@ -52,6 +52,7 @@ func Up(ctx context.Context, o Options, feed string, ready func(Addresses) error
 	if err != nil {
 		return BadInput{err}
 	}
+	p.setup.Cluster = "" // So the addresses are all that a user's commands need.
 	probe, err := transport.Config{}.Listen(feed)
 	if err != nil {
 		return badInput("feed: %w", err)
