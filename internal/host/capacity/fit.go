@@ -68,7 +68,18 @@ func fit(history []sample, slots int, present *shape) *shape {
 		best, bestOf = kept, keptOf
 	}
 	bestOf.findSize(best)
-	return best
+	return bestOf.withinSlots(best, slots)
+}
+
+// withinSlots counts no more workers than the slots have whole batches for, unless the history shows them. No load could show that they are too many.
+func (g *grouping) withinSlots(s *shape, slots int) *shape {
+	for workers := max(slots/s.size, 1); workers < s.workers; workers = nextCount(workers, s.workers, slots) {
+		if fewer := g.try(workers, s.delay); !s.beats(fewer) {
+			g.findSize(fewer)
+			return fewer
+		}
+	}
+	return s
 }
 
 // nextCount steps through every count of workers near the present one, and the others more and more coarsely.
@@ -199,7 +210,8 @@ func (g *grouping) withDelay(s *shape, last time.Duration) *shape {
 	return kept
 }
 
-// findSize goes by the largest batch that has been seen twice.
+// findSize goes by the largest batch that has been seen twice. But two batches look like one if the answers of the first
+// were held up. So a smaller size stands if it is seldom passed, and has more often left a call behind.
 func (g *grouping) findSize(s *shape) {
 	if g.spread == 0 {
 		return
@@ -220,5 +232,12 @@ func (g *grouping) findSize(s *shape) {
 	}
 	slices.Sort(sizes)
 	s.size = sizes[len(sizes)-2]
+	for size := s.size - 1; size > 0; size-- {
+		upTo, _ := slices.BinarySearch(sizes, size+1)
+		if larger := len(sizes) - upTo; larger < leftBehind[size] && float64(larger) < mergedShare*float64(len(sizes)) {
+			s.size = size
+			break
+		}
+	}
 	s.limited = leftBehind[s.size] >= 2
 }

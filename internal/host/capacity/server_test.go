@@ -179,3 +179,33 @@ func TestDispatchersAreToldOfSlotsOnlyIfTheyAreFewAndTheServerWaitsLong(t *testi
 		}
 	}
 }
+
+func TestSlotsForOneBatchAreNotTakenForWorkers(t *testing.T) {
+	b := newBench(build{1, 4, 2 * ms, 10 * ms}, 4, 1)
+	for ; b.served < 500; b.step() {
+		b.call()
+	}
+	if !b.Known() || b.Workers() != 1 {
+		t.Errorf("one worker whose batches are all full was taken for %+v", b.shape)
+	}
+}
+
+func TestTwoBatchesThatAreAnsweredTogetherAreNotALargerOne(t *testing.T) {
+	b := newBench(build{1, 4, 2 * ms, ms}, 12, 1)
+	for held := 0; b.served < 1000; b.step() {
+		if b.call(); b.served > 50*held && len(b.answers) == 4 && len(b.queue) >= 4 {
+			held++
+			for _, c := range b.queue[:4] {
+				b.ends[0] = b.ends[0].Add(b.fixed/4 + time.Duration(c.Units*float64(4*ms)))
+				b.answers = append(b.answers, answer{Call: c})
+			}
+			for i := range b.answers {
+				b.answers[i].at = b.ends[0]
+			}
+			b.queue = b.queue[4:]
+		}
+	}
+	if !b.Known() || b.shape.most() != 4 {
+		t.Errorf("batches of 4 were taken for %+v", b.shape)
+	}
+}

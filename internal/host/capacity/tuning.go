@@ -27,8 +27,8 @@ const (
 	ampleWork = 16
 	// delaySteps is how many values of a delay are tried. With no evidence, each fit keeps delayKept of the last.
 	delaySteps, delayKept = 12, 0.95
-	// A batch whose time is off by over strayShare may be two that ended together.
-	strayShare = 0.25
+	// A batch whose time is off by over strayShare may be two that ended together. So may mergedShare of the others.
+	strayShare, mergedShare = 0.25, 0.25
 	// sweeps is enough for least squares to settle on predictions, if not on coefficients that the data cannot tell apart.
 	sweeps = 100
 )
