@@ -14,6 +14,8 @@ type batching struct {
 	fixed, delay time.Duration
 	// last is the latest batch that the host was sent.
 	last batch
+	// overrun is the share by which a job may take longer than expected.
+	overrun float64
 }
 
 // batch is some jobs that were sent so as to run together. Its times are as in Host.
@@ -21,11 +23,16 @@ type batch struct {
 	jobs int
 	// It has a core from free on, and begins once it is full or has waited for that long enough.
 	free, begins, ends mono.Time
+	// A job that is sent by gathers is in time for the server's wait. Until closes, the batch before should still be running.
+	gathers, closes mono.Time
 	// finishBy is the earliest of its jobs'.
 	finishBy mono.Time
 }
 
 func (b *batching) hear(m *pb.Batching) {
+	if b.size == 0 {
+		b.overrun = firstOverrun
+	}
 	b.size, b.slots, b.fixed, b.delay = int(m.GetSize()), int(m.GetSlots()), window(m.GetFixedNs()), window(m.GetDelayNs())
 	if b.size == 0 {
 		b.last = batch{}
@@ -33,20 +40,25 @@ func (b *batching) hear(m *pb.Batching) {
 }
 
 // filling reports whether a job sent now would join the last batch.
-func (b *batching) filling(now mono.Time) bool { return b.last.jobs < b.size && now <= b.last.begins }
+func (b *batching) filling(now mono.Time) bool { return b.last.jobs < b.size && now <= b.last.closes }
 
 // lead is how long before a core is free its next job or batch is sent.
 func (b *batching) lead() time.Duration {
 	return feedAhead + b.delay + scale(b.last.ends.Sub(b.last.begins), batchLead)
 }
 
+// open returns an empty batch. It closes early by as much as the host's times are in doubt, since a job that just missed it would wait for all of it.
+func (b *batching) open(now, free mono.Time) batch {
+	doubt := scale(b.last.ends.Sub(b.last.begins), b.overrun)
+	gathers, begins := now.Add(max(b.delay-doubt, scale(b.delay, sureDelay))), max(free, now.Add(b.delay))
+	return batch{free: free, begins: begins, ends: begins.Add(b.fixed), gathers: gathers, closes: max(gathers, free.Add(-doubt)), finishBy: Never}
+}
+
 // with returns the batch that a part would run in, if it were sent now.
 func (h *Host) with(now mono.Time, p *part) batch {
 	b := h.batching.last
 	if !h.batching.filling(now) {
-		free := now.Add(h.wait(now))
-		begins := max(free, now.Add(h.batching.delay))
-		b = batch{free: free, begins: begins, ends: begins.Add(h.batching.fixed), finishBy: Never}
+		b = h.batching.open(now, now.Add(h.wait(now)))
 	}
 	b.jobs, b.ends, b.finishBy = b.jobs+1, b.ends.Add(scale(p.cost, h.paceAt(now))), min(b.finishBy, p.finishBy)
 	if begins := max(now, b.free); b.jobs == h.batching.size {
@@ -62,6 +74,29 @@ func (h *Host) enterBatch(now mono.Time, j *job) {
 		j.adds = b.ends.Sub(h.batching.last.ends)
 	}
 	h.batching.last = b
+	for _, other := range h.jobs {
+		if h.inLastBatch(other) {
+			other.due = b.ends.Add(h.trip)
+		}
+	}
+}
+
+func (h *Host) inLastBatch(j *job) bool { return j.id+uint64(h.batching.last.jobs) > h.lastJob }
+
+// leaveBatch learns from a job that has been answered or given up. One that is given up before it is overdue shows nothing.
+func (h *Host) leaveBatch(now mono.Time, j *job, answered bool) {
+	b := &h.batching
+	switch {
+	case j.due == 0:
+		return
+	case now > j.due.Add(scale(j.due.Sub(j.sentAt), b.overrun)):
+		b.overrun = min(b.overrun+overrunStep*(1-overdueShare), mostOverrun)
+	case answered:
+		b.overrun = max(b.overrun-overrunStep*overdueShare, 0)
+	}
+	if answered && !h.inLastBatch(j) { // Its core is free for the last batch.
+		b.last.closes = b.last.gathers
+	}
 }
 
 // offerBatch is offer for a host that batches. A part joins a batch only if that makes none of its jobs late.
@@ -75,13 +110,18 @@ func (h *Host) offerBatch(now mono.Time, p *part) (takes time.Duration, readyAt 
 	if b.jobs == 1 && now.Add(takes) > b.finishBy {
 		return 0, Never
 	}
-	if b.jobs > 1 && now.Add(scale(takes, batchStretch)) > b.finishBy {
-		return 0, b.begins + 1
+	if b.jobs > 1 && now.Add(scale(takes, 1+h.batching.overrun)) > b.finishBy {
+		return 0, b.closes + 1
 	}
 	if b.jobs > 1 {
 		takes -= h.batching.fixed // That much of a core is saved.
 	}
 	return takes, now
+}
+
+// fullBatch is how long a batch of jobs of one cost can keep the next from leaving. It is zero where no host batches.
+func (s supply) fullBatch(cost time.Duration) time.Duration {
+	return s.batchTime + scale(cost, s.pace*float64(s.batchSize))
 }
 
 // longestBatch is the largest of the pools' fixed times.

@@ -77,3 +77,75 @@ func TestAJobWaitsAtTheDispatcherForAFreeSlot(t *testing.T) {
 		t.Errorf("it has %d jobs after an answer", len(g.jobs))
 	}
 }
+
+// answerBatched answers the replica's oldest job, and leaves it busy for so long if that is not zero.
+func (r *rig) answerBatched(busy time.Duration) {
+	g, m := r.gates[replica1], answer("")
+	m.Job, g.jobs = g.jobs[0].Id, g.jobs[1:]
+	r.sayBusy(m, busy)
+}
+
+func (r *rig) sayBusy(m *pb.FromGate, busy time.Duration) {
+	g := r.gates[replica1]
+	m.Clock, m.Intake, m.Seen, m.Spare, m.OwedNs = int64(r.time.Add(skew(replica1))), g.intake, g.seen, 1, int64(busy)
+	if m.Batching = (&pb.Batching{Size: 4, FixedNs: int64(10 * ms), DelayNs: int64(ms)}); busy == 0 {
+		m.Open = 1
+	}
+	r.FromGate(r.time, g.Host, m)
+}
+
+// answerAlone has the replica take so long over each of many lone jobs, which should take 12 ms.
+func (r *rig) answerAlone(takes time.Duration) {
+	for id := range uint64(100) {
+		r.sendBegun(1000+id, 100*ms)
+		r.wait(takes)
+		r.answerBatched(0)
+	}
+}
+
+func TestABatchLeavesRoomForAsMuchAsItsHostOverruns(t *testing.T) {
+	for takes, want := range map[time.Duration]int{12 * ms: 4, 15 * ms: 2} {
+		r, g := batchingRig(t)
+		r.answerAlone(takes)
+		for id := range uint64(4) {
+			r.sendBegun(id+1, 17*ms)
+		}
+		if len(g.jobs) != want {
+			t.Errorf("where one job takes %v, %d were sent with 17 ms left", takes, len(g.jobs))
+		}
+	}
+}
+
+func TestNoJobIsSentToABatchThatMayHaveBegun(t *testing.T) {
+	for takes, want := range map[time.Duration]int{12 * ms: 2, 15 * ms: 1} {
+		r, g := batchingRig(t)
+		r.answerAlone(takes)
+		r.sayBusy(&pb.FromGate{}, 4*ms)
+		r.sendBegun(1, 100*ms)
+		r.wait(2 * ms)
+		if r.sendBegun(2, 100*ms); len(g.jobs) != want {
+			t.Errorf("where one job takes %v, a batch has %d jobs 2 ms before it should begin", takes, len(g.jobs))
+		}
+	}
+}
+
+func TestAnEarlyAnswerClosesTheNextBatch(t *testing.T) {
+	r, g := batchingRig(t)
+	r.sendBegun(1, 100*ms)
+	r.wait(8 * ms)
+	r.sendBegun(2, 100*ms)
+	r.wait(2 * ms)
+	r.answerBatched(11 * ms)
+	if r.sendBegun(3, 100*ms); len(g.jobs) != 1 {
+		t.Errorf("a batch that began with one job has %d", len(g.jobs))
+	}
+}
+
+func TestAPlanWithTimeWaitsForTheNextBatch(t *testing.T) {
+	r, g := batchingRig(t)
+	r.sayBusy(&pb.FromGate{}, 14*ms)
+	r.send(1, r.order(on("model")), through(0))
+	if r.wait(14 * ms); len(g.jobs) != 1 {
+		t.Errorf("the replica has %d jobs, and the client was told %v", len(g.jobs), r.about(1))
+	}
+}

@@ -54,6 +54,7 @@ func (c *Cell) unbind(j *job) {
 }
 
 func (c *Cell) cancel(j *job) {
+	j.host.leaveBatch(c.now, j, false)
 	c.unbind(j)
 	c.fx.ToGate(j.host, &pb.ToGate{Cancel: j.id})
 }
@@ -65,6 +66,7 @@ func (c *Cell) jobNews(j *job, m *pb.FromGate) {
 		c.unbind(j)
 		if !m.Failed {
 			j.host.learnPace(c.now, window(m.RanNs), j.cost)
+			j.host.leaveBatch(c.now, j, true)
 		}
 		p.queued += j.sentAt.Sub(p.stepAt)
 		c.stepDone(p, j.host, m)

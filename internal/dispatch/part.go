@@ -54,6 +54,8 @@ type job struct {
 	joins bool
 	// adds is how much longer it makes its batch keep that core.
 	adds time.Duration
+	// due is when its batch should be answered, and zero if it is in none.
+	due mono.Time
 }
 
 func (p *part) step() *pb.Step { return p.Steps[len(p.replies)] }
@@ -94,7 +96,9 @@ func (p *part) rescue(to *site) {
 }
 
 // canRescue is false for model servers, which cannot put a rescue first, and for a lone core, whose own work a rescue would stop.
-func (s supply) canRescue() bool { return s.opportunistic && !s.batches && math.Round(s.spare) > 1 }
+func (s supply) canRescue() bool {
+	return s.opportunistic && s.batchSize == 0 && math.Round(s.spare) > 1
+}
 
 // takesRescues allows a few for each core. They go ahead of a replica's own work, and would otherwise swamp a small pool.
 func (s *site) takesRescues(now mono.Time) bool {
@@ -194,7 +198,9 @@ func (c *Cell) startStep(p *part) {
 		c.strand(p, to)
 		return
 	}
-	p.startBy = min(p.finishBy.Add(-scale(p.cost, own.pace)-own.trip-startMargin), c.now.Add(max(scale(window(o.Stages[n].CostNs), leadWait), leastLeadWait)))
+	usual := window(o.Stages[n].CostNs)
+	mayWait := max(scale(usual, leadWait), leastLeadWait, own.fullBatch(usual))
+	p.startBy = min(p.finishBy.Add(-scale(p.cost, own.pace)-own.trip-startMargin), c.now.Add(mayWait))
 	to.insert(p)
 	c.feed(to)
 	if c.shed(to); !o.over {

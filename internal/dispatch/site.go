@@ -59,9 +59,11 @@ type supply struct {
 	busy            float64       // the mean share of the cores that is not spare
 	pace            float64       // the mean
 	trip            time.Duration // the mean, with what a batch takes however small it is
-	batches         bool
 	// perJob is the mean share of that for a job in a full batch.
 	perJob time.Duration
+	// A batch has at most batchSize jobs, and takes at most batchTime beyond their own.
+	batchSize int
+	batchTime time.Duration
 	// blocked and owed are the spare time that baseline's backlog and the jobs on the hosts will take.
 	blocked, owed time.Duration
 }
@@ -86,7 +88,8 @@ func (s *site) supply(now mono.Time) (sum supply) {
 		sum.pace += h.paceAt(now)
 		sum.trip += h.trip + h.batching.fixed
 		if h.batching.size > 0 {
-			sum.batches, sum.perJob = true, sum.perJob+h.batching.fixed/time.Duration(h.batching.size)
+			sum.perJob += h.batching.fixed / time.Duration(h.batching.size)
+			sum.batchSize, sum.batchTime = max(sum.batchSize, h.batching.size), max(sum.batchTime, h.batching.delay+h.batching.fixed)
 		}
 		sum.blocked += scale(h.blocked, h.spare)
 		sum.owed += scale(h.owedAt(now), max(h.spare, 1))

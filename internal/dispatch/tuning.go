@@ -112,7 +112,7 @@ const (
 	// A host counts as nearer by turnWeight of the time since its last job, up to turnAge.
 	turnAge, turnWeight = 20 * time.Millisecond, 0.02
 	// However far off the cutoff is, a plan waits for its first core only leadWait times
-	// that stage's usual cost. It is refused at once if shedShare of the work ahead would take longer.
+	// that stage's usual cost, or for one batch. It is refused at once if shedShare of the work ahead would take longer.
 	leadWait, leastLeadWait, shedShare = 1.7, 10 * time.Millisecond, 0.6
 	// startMargin is for the wait on the host, and for the jitter of the trip.
 	startMargin = time.Millisecond
@@ -128,8 +128,10 @@ const (
 	// A step goes to another host once baseline should keep it waiting for tripPatience round trips and leastPatience.
 	tripPatience, leastPatience = 2, 2 * time.Millisecond
 	maxSends, maxRefusals       = 3, 3
-	// A job joins a batch only if all its jobs would be in time though it took batchStretch times as long as expected.
-	batchStretch = 1.1
+	// A host's overrun is the one that overdueShare of its jobs pass. It begins at firstOverrun, and each job moves it by under overrunStep.
+	overdueShare, firstOverrun, mostOverrun, overrunStep = 0.15, 0.1, 1.0, 0.01
+	// However much that is, jobs may join a batch for sureDelay of the time that its server waits for them.
+	sureDelay = 0.3
 	// A batch is sent early by batchLead of the one before, whose time is only an estimate.
 	batchLead = 0.25
 	// Clients are told when the fixed time of a pool's batches has changed by the factor batchCostChange.
