@@ -61,7 +61,7 @@ func (c *Cell) admit(o *order) pb.Verdict {
 	}
 
 	if o.Second > 0 {
-		o.switchAt = o.cutoff.Add(-scale(window(o.SecondCostNs), usualShare*switchRoom) - 2*o.trip - switchMargin - switchBatches*c.longestBatch())
+		o.switchAt = o.cutoff.Add(-SwitchTime(window(o.SecondCostNs)) - 2*o.trip - switchBatches*c.longestBatch())
 	}
 	score := c.score(o)
 	if math.IsInf(score, 1) {
@@ -77,6 +77,11 @@ func (c *Cell) admit(o *order) pb.Verdict {
 		return pb.Verdict_VERDICT_BUSY
 	}
 	return pb.Verdict_VERDICT_ADMITTED
+}
+
+// SwitchTime is what a second choice of some cost has left when a plan gives way to it, apart from trips and batches.
+func SwitchTime(cost time.Duration) time.Duration {
+	return scale(cost, usualShare*switchRoom) + switchMargin
 }
 
 // score is by how many standard deviations the spare time of an order's shards should

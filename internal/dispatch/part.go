@@ -194,13 +194,16 @@ func (c *Cell) startStep(p *part) {
 		c.strand(p, to)
 		return
 	}
-	p.startBy = min(p.finishBy.Add(-scale(p.cost, own.pace)-own.trip-startMargin), c.now.Add(max(scale(window(o.Stages[n].CostNs), leadWait), leastLeadWait)))
+	p.startBy = min(p.finishBy.Add(-scale(p.cost, own.pace)-own.trip-startMargin), c.now.Add(Patience(window(o.Stages[n].CostNs))))
 	to.insert(p)
 	c.feed(to)
 	if c.shed(to); !o.over {
 		c.attend(p)
 	}
 }
+
+// Patience is the longest that a plan waits for its first core, given that stage's usual cost.
+func Patience(usual time.Duration) time.Duration { return max(scale(usual, leadWait), leastLeadWait) }
 
 // attend does what is due for a part, and has its order woken for the rest.
 func (c *Cell) attend(p *part) {

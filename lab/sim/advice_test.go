@@ -3,6 +3,8 @@ package sim
 import (
 	"fmt"
 	"math"
+	"os"
+	"regexp"
 	"testing"
 	"time"
 
@@ -101,7 +103,6 @@ func TestTheSlotsOfAReplicaThatNeverWorkedAreNotTakenForCores(t *testing.T) {
 
 // BenchmarkAdvice prints the table in journal/replica-advice.md.
 func BenchmarkAdvice(b *testing.B) {
-	const seeds, most = 4, 5
 	for _, fleet := range [][2]string{
 		{"one plan", onePlan},
 		{"peak", ""},
@@ -110,17 +111,34 @@ func BenchmarkAdvice(b *testing.B) {
 		{"uneven", "traffic: {load: 0.85, size_sigma: 0.7}\nvalue: {user_sigma: 0.9}"},
 		{"batches", inBatches},
 	} {
-		b.Run(fleet[0], func(b *testing.B) {
-			var meanAdvised, meanMeasured, ratios [most]float64
-			for seed := range uint64(seeds) {
-				advised, measured := gains(b, fleet[1], 201+seed, most)
-				b.Logf("advised %.0f, measured %.0f", advised, measured)
-				for n := range most {
-					meanAdvised[n], meanMeasured[n] = meanAdvised[n]+advised[n]/seeds, meanMeasured[n]+measured[n]/seeds
-					ratios[n] = meanAdvised[n] / meanMeasured[n]
-				}
+		b.Run(fleet[0], func(b *testing.B) { logGains(b, fleet[1], 4) })
+	}
+}
+
+// BenchmarkAdviceElsewhere has fleets that the model was not built on.
+func BenchmarkAdviceElsewhere(b *testing.B) {
+	heading := regexp.MustCompile(`(?m)^(schema|name|story|seed|duration_s|warmup_s):.*\n`)
+	for _, name := range []string{"held-hasty-segment", "held-light-features", "held-wide-sizes", "unseen-dear-baseline", "unseen-two-parts"} {
+		b.Run(name, func(b *testing.B) {
+			text, err := os.ReadFile("../../bench/scenarios/" + name + ".yaml")
+			if err != nil {
+				b.Fatal(err)
 			}
-			b.Logf("means: advised %.0f, measured %.0f, ratios %.2f", meanAdvised, meanMeasured, ratios)
+			logGains(b, string(heading.ReplaceAll(text, nil)), 2)
 		})
 	}
+}
+
+func logGains(b *testing.B, fleet string, seeds float64) {
+	const most = 5
+	var meanAdvised, meanMeasured, ratios [most]float64
+	for seed := range uint64(seeds) {
+		advised, measured := gains(b, fleet, 201+seed, most)
+		b.Logf("advised %.0f, measured %.0f", advised, measured)
+		for n := range most {
+			meanAdvised[n], meanMeasured[n] = meanAdvised[n]+advised[n]/seeds, meanMeasured[n]+measured[n]/seeds
+			ratios[n] = meanAdvised[n] / meanMeasured[n]
+		}
+	}
+	b.Logf("means: advised %.0f, measured %.0f, ratios %.2f", meanAdvised, meanMeasured, ratios)
 }

@@ -103,6 +103,8 @@ type Bid struct {
 	// Plans is the set of plans that the request may get. Options is valid for those.
 	Plans   uint16
 	Options []Option
+	// Allowed is the time that a plan has.
+	Allowed time.Duration
 
 	segment  *segment
 	endpoint *pb.EndpointTerms
@@ -110,6 +112,11 @@ type Bid struct {
 	// model is nil unless the request has features that count.
 	model    *feature.Model
 	features token.Features
+}
+
+// Median is that of baseline's latency at the request's endpoint.
+func (b *Bid) Median() time.Duration {
+	return time.Duration(b.endpoint.GetMedianUs()) * time.Microsecond
 }
 
 // Weigh fills in b, whose Options must have room for every plan of the terms.
@@ -144,14 +151,14 @@ func (c *Compiled) weigh(in *Input, cohort uint16, trim float64, rnd uint64, b *
 	if in.Deadline != 0 {
 		b.cutoff = min(b.cutoff, in.Deadline-deadlineMargin)
 	}
-	allowed := b.cutoff
+	b.Allowed = b.cutoff
 	if wait := b.endpoint.MaxAddedWaitUs; wait > 0 {
-		allowed = min(allowed, time.Duration(b.endpoint.MedianUs+wait)*time.Microsecond)
+		b.Allowed = min(b.Allowed, time.Duration(b.endpoint.MedianUs+wait)*time.Microsecond)
 	}
-	if allowed <= 0 {
+	if b.Allowed <= 0 {
 		return NoCutoff
 	}
-	hurry := halfOctaves(b.Size * float64(time.Millisecond) / float64(allowed))
+	hurry := halfOctaves(b.Size * float64(time.Millisecond) / float64(b.Allowed))
 	var hints hintSet
 	hints.gather(c, in, b.segment)
 	b.Plans = c.offered(in, cohort)

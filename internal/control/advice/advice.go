@@ -2,7 +2,6 @@ package advice
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
@@ -15,9 +14,6 @@ const (
 	// It moves only when it is off by deadBand. It rises at once, and falls when that has lasted for fallAfter.
 	deadBand, fallAfter = 0.1, 2 * time.Minute
 
-	// A cell that could run n requests within a cutoff, and is offered all that it could run, carries 2^(-1/(queueing x sqrt(n))) of that.
-	// See journal/replica-advice.md.
-	queueing = 0.63
 	// The best number of cores is sought among searchSteps.
 	searchSteps = 128
 )
@@ -36,10 +32,11 @@ type Pool struct {
 
 // zone is one zone's demand, and the advice for it.
 type zone struct {
-	curves []Curve // from the widest down; never empty
-	// rate is the requests a second, and cells how many share the replicas.
-	rate, cells float64
-	turns       float64 // as in Sample
+	// gains and wanted are for one request a second, as in Sample, and rate is how many there are.
+	gains        Gains
+	wanted, rate float64
+	// others is the slots that other services' demands would fill.
+	others float64
 
 	advised float64
 	// The best number has been well under the advice since lowSince, and at most lowMost.
@@ -49,40 +46,14 @@ type zone struct {
 
 // valuePerHour is what so many cores earn.
 func (z *zone) valuePerHour(p Pool, cores float64) float64 {
-	width := cores / p.CoreShare / z.cells
-	i := slices.IndexFunc(z.curves, func(c Curve) bool { return c.Width <= width })
-	switch i {
-	case -1:
-		return z.earned(z.curves[len(z.curves)-1], p, cores)
-	case 0:
-		return z.earned(z.curves[0], p, cores)
-	}
-	narrow, wide := z.curves[i], z.curves[i-1]
-	along := math.Log(width/narrow.Width) / math.Log(wide.Width/narrow.Width)
-	return (1-along)*z.earned(narrow, p, cores) + along*z.earned(wide, p, cores)
-}
-
-// earned is valuePerHour by one curve. Requests come at random, so a cell turns the least valuable away
-// while its cores are busy, though they are idle at other times. That matters most when it has few, and requests cannot wait.
-func (z *zone) earned(curve Curve, p Pool, cores float64) float64 {
-	slots := cores / p.CoreShare
-	capacity := slots * p.Spare
-	offered := min(capacity*p.Booking, z.rate*curve.Wanted())
-	if !(offered > 0) {
-		return 0
-	}
-	sharpness := queueing * math.Sqrt(max(slots/z.cells, 1)*max(z.turns, 1))
-	carried := math.Pow(1+math.Pow(offered/capacity, sharpness), -1/sharpness)
-	return time.Hour.Seconds() * z.rate * curve.Value(carried*offered/z.rate)
+	return time.Hour.Seconds() * z.rate * z.gains.At(cores/p.CoreShare/z.rate)
 }
 
 // filled is the cores that all demand would fill.
-func (z *zone) filled(p Pool) float64 { return z.rate * z.curves[0].Wanted() / p.Spare * p.CoreShare }
+func (z *zone) filled(p Pool) float64 { return z.rate * z.wanted / p.Spare * p.CoreShare }
 
 // ample is the cores beyond which more earn next to nothing.
-func (z *zone) ample(p Pool) float64 {
-	return z.filled(p) + 3*math.Sqrt(z.filled(p)*z.cells*p.CoreShare)
-}
+func (z *zone) ample(p Pool) float64 { return z.rate * z.gains.end().Slots * p.CoreShare }
 
 func (z *zone) best(p Pool) (cores float64) {
 	if p.CostPerHour == 0 {

@@ -25,12 +25,10 @@ const (
 // Sample is one zone's demand at one time.
 type Sample struct {
 	Zone string
-	// Curves follow Widths, and are for one request a second. Rate is how many there are.
-	Curves []Curve
+	// Demand and Gains are for one request a second. Rate is how many there are.
+	Demand market.Curve
+	Gains  Gains
 	Rate   float64
-	Cells  int
-	// Turns is how many requests one slot could run within their cutoff.
-	Turns float64
 }
 
 // Demand is the mean of a pool's recent demand curves. The zero value has none.
@@ -60,14 +58,16 @@ func (d *Demand) Learn(now mono.Time, p Pool, samples []Sample) {
 	rates := map[string]float64{}
 	for n, s := range samples {
 		z := d.zone(now, s.Zone)
-		for i, c := range s.Curves {
-			if z.rate > 0 && (i == 0 || len(z.curves) == len(s.Curves)) && z.curves[i].Wanted() > 0 && c.Wanted() > 0 {
-				s.Curves[i].Curve = z.curves[i].Toward(c.Curve, weight)
+		wanted := s.Demand.Wanted()
+		if z.rate > 0 && z.wanted > 0 && wanted > 0 {
+			wanted = z.wanted + (wanted-z.wanted)*weight
+			if d.draws > 2 { // The first was drawn before other services' demands were known.
+				s.Gains = z.gains.toward(s.Gains, weight)
 			}
 		}
-		z.curves, z.turns, z.rate, z.cells = s.Curves, s.Turns, cmp.Or(z.rate, s.Rate), float64(max(s.Cells, 1))
+		z.gains, z.wanted, z.rate = s.Gains, wanted, cmp.Or(z.rate, s.Rate)
 		rates[s.Zone] = s.Rate + (z.rate-s.Rate)*keepRate
-		d.all = d.all.Toward(z.curves[0].Curve, 1/float64(n+1))
+		d.all = d.all.Toward(s.Demand, 1/float64(n+1))
 	}
 	d.advise(now, rates)
 }

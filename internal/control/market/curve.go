@@ -6,8 +6,6 @@ import (
 	"math/bits"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/lanternfeed/ebb/internal/base/spelling"
 	"github.com/lanternfeed/ebb/internal/client/choose"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -85,15 +83,11 @@ var coarsePrices = [...]float64{32, 8, 2, 1.0 / 2, 1.0 / 8, 1.0 / 64}
 
 const finerPoints, mostPoints = 8, 32
 
-// Curves draws each zone's demand for a pool, for one request a second, whether or not there is any supply. At each
+// Curves draws each zone's demand for the pool, for one request a second, whether or not there is any supply. At each
 // price the other prices are found again, since more of one pool relieves or crowds the others.
-// zones and attempts stand in for the market's own. Each turn rests on another part of the sample.
-// The pool's stages are taken to run speedup times as fast as they do now.
-func (m *Market) Curves(pool int, zones []Zone, attempts []float64, turn int, speedup float64) map[string]Curve {
-	stride := max((len(m.bids)+quickSample/2)/quickSample, 1)
-	trial := m.trial(m.hastened(pool, zones, speedup), zones, turn%stride, stride, attempts)
-	trial.limits.Fair, trial.within = false, curveTolerance
-
+func (f *Forecast) Curves() []Curve {
+	trial, pool := f.m, f.pool
+	trial.within = curveTolerance
 	var all Curve
 	own := make([]Curve, len(trial.zones))
 	try := func(at int, price float64) {
@@ -108,12 +102,12 @@ func (m *Market) Curves(pool int, zones []Zone, attempts []float64, turn int, sp
 			own[n], all[at].Cores = slices.Insert(own[n], at, Point{price, ratio(cores, z.Rate)}), all[at].Cores+cores
 		}
 	}
-	cost := m.leastCost(pool)
+	cost := trial.leastCost(pool)
 	if math.IsInf(cost, 1) {
-		return nil
+		return own
 	}
 	for at, multiple := range coarsePrices {
-		try(at, multiple*m.scale(cost))
+		try(at, multiple*trial.scale(cost))
 	}
 	doubt := func(i int) float64 { return (all[i-1].Price - all[i].Price) * (all[i].Cores - all[i-1].Cores) }
 	for range finerPoints {
@@ -125,49 +119,12 @@ func (m *Market) Curves(pool int, zones []Zone, attempts []float64, turn int, sp
 		}
 		try(worst, math.Sqrt(all[worst-1].Price*all[worst].Price))
 	}
-	curves := map[string]Curve{}
-	for n, c := range own {
+	for _, c := range own {
 		for i := 1; i < len(c); i++ {
 			c[i].Cores = max(c[i].Cores, c[i-1].Cores)
 		}
-		curves[trial.zones[n].Name] = c
 	}
-	return curves
-}
-
-// hastened returns the terms with the chances that plans would have if their stages on a pool were quicker.
-func (m *Market) hastened(pool int, zones []Zone, speedup float64) *pb.Terms {
-	terms := proto.CloneOf(m.terms)
-	empty := !slices.ContainsFunc(zones, func(z Zone) bool { return z.Pools[pool] > 0 })
-	for p, plan := range terms.Plans {
-		var before, after float64
-		uses, _ := m.compiled.Uses(p)
-		for _, u := range uses {
-			if before, after = before+u.CostMs, after+u.CostMs; u.Pool == pool {
-				after += u.CostMs/speedup - u.CostMs
-			}
-		}
-		if after != before {
-			classes := math.Log(after/before) / math.Log(choose.Tightness(1)/choose.Tightness(0))
-			plan.Finish, plan.Served = shifted(plan.Finish, classes), shifted(plan.Served, classes)
-		}
-		if empty && slices.ContainsFunc(uses, func(u choose.Use) bool { return u.Pool == pool && u.Or == pool }) {
-			for i := range plan.Served {
-				plan.Served[i] = min(plan.Served[i], untriedServed)
-			}
-		}
-	}
-	return terms
-}
-
-// shifted returns a table whose entry i is the old one's at i+by.
-func shifted(table []float32, by float64) (moved []float32) {
-	for i := range table {
-		at, along := math.Modf(min(max(float64(i)+by, 0), float64(len(table)-1)))
-		from, to := table[int(at)], table[min(int(at)+1, len(table)-1)]
-		moved = append(moved, from+(to-from)*float32(along))
-	}
-	return moved
+	return own
 }
 
 // leastCost is that of the cheapest stage that can run on a pool, or infinite if none can.
@@ -212,9 +169,6 @@ func (m *Market) Weights(pool int) map[string]float64 {
 	}
 	return weights
 }
-
-// StageMs is the CPU that a typical request's cheapest stage takes on a pool.
-func (m *Market) StageMs(pool int) float64 { return m.meanSize * m.leastCost(pool) }
 
 // Endpoints returns those of the terms.
 func (m *Market) Endpoints() []*pb.EndpointTerms { return m.terms.Endpoints }

@@ -19,9 +19,8 @@ const (
 	// less than fullLoadServed and so can hardly ever run. Otherwise refusals would
 	// lower prices, and bring more refusals.
 	fullLoadServed = 0.25
-	// A pool with no replica has refused nothing, but its first few will take only about untriedServed of the attempts.
-	// The rest will have given up another plan for nothing.
-	untriedServed = 0.75
+	// Reports do not tell a booking that was refused from one that gave way later, so the latter are taken to be switchedShare of both.
+	switchedShare = 0.5
 )
 
 // Exploration and ceilings.

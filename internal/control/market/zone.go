@@ -127,13 +127,18 @@ func (z *zone) pricesAt(tier int) choose.Prices {
 	return prices
 }
 
-// demand runs every stride'th bid at the present prices. It also sets wins.
-func (z *zone) demand(stride int) (d demand) {
-	var charges [shardTiers]choose.Charges
+// charges returns what each tier pays.
+func (z *zone) charges() (charges [shardTiers]choose.Charges) {
 	for tier := range charges {
 		prices := z.pricesAt(tier)
 		z.compiled.Charge(&prices, &charges[tier])
 	}
+	return charges
+}
+
+// demand runs every stride'th bid at the present prices. It also sets wins.
+func (z *zone) demand(stride int) (d demand) {
+	charges := z.charges()
 	clear(z.wins)
 	for i := 0; i < len(z.own); i += stride {
 		b := z.own[i]

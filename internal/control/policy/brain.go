@@ -250,6 +250,7 @@ func (b *Brain) learn(now mono.Time, elapsed time.Duration) {
 	b.census.Learn(elapsed, r)
 	for _, p := range b.pools {
 		p.learn(elapsed, named(r.GetPools(), p.Name))
+		b.learnMoves(p, elapsed, named(r.GetPools(), p.Name))
 		if p.Store {
 			b.learnStore(now, elapsed, p, r)
 		}

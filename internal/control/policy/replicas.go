@@ -22,19 +22,23 @@ func (b *Brain) DrawCurves(now mono.Time) bool {
 		b.drawnPool = (b.drawnPool + 1) % len(b.pools)
 		p := b.pools[b.drawnPool]
 		if due, turn := p.demand.Due(now); due && p.Opportunistic {
-			facts := advice.Pool{Spare: p.spare(&p.resource), Booking: overbookOpportunistic, CoreShare: 1}
-			if p.extra > 0 { // Until gates have timed some work in their slots, costs are as declared, in a core's time.
-				facts.CoreShare = max(b.coreShare(p.Name), 1e-3)
-			}
-			facts.Held = slices.ContainsFunc(b.plans, b.isStopped)
-			if b.valued() {
-				facts.CostPerHour = p.CostPerHour
-			}
-			p.demand.Learn(now, facts, b.sampleDemand(b.drawnPool, turn))
+			p.demand.Learn(now, b.facts(p), b.sampleDemand(b.drawnPool, turn))
 			return true
 		}
 	}
 	return false
+}
+
+func (b *Brain) facts(p *pool) advice.Pool {
+	facts := advice.Pool{Spare: p.spare(&p.resource), Booking: overbookOpportunistic, CoreShare: 1}
+	if p.extra > 0 { // Until gates have timed some work in their slots, costs are as declared, in a core's time.
+		facts.CoreShare = max(b.coreShare(p.Name), 1e-3)
+	}
+	facts.Held = slices.ContainsFunc(b.plans, b.isStopped)
+	if b.valued() {
+		facts.CostPerHour = p.CostPerHour
+	}
+	return facts
 }
 
 // sampleDemand counts plans as fully grown, since they cannot grow without replicas. The governor's cuts stand.
@@ -48,24 +52,26 @@ func (b *Brain) sampleDemand(pool, turn int) (samples []advice.Sample) {
 	}
 	p := b.pools[pool]
 	p.weights = b.market.Weights(pool)
-	places, cellCount := map[string]int{}, 0.0
+	layout := advice.Layout{Slots: p.cores, Cells: map[string]int{}, CallMs: b.census.CallMs(p.Name), Moved: ratio(p.movedHere, p.elapsed)}
 	for _, w := range b.census.Spread(1, p.weights) {
 		if w.Cores > 0 {
-			places[w.Zone], cellCount = places[w.Zone]+1, cellCount+1
+			layout.Cells[w.Zone]++
 		}
 	}
-	stageMs := b.market.StageMs(pool)
-	turns := ratio(1e3*p.cutoff(b.market.Endpoints()).Seconds(), stageMs)
-	for _, z := range b.market.Zones() {
-		samples = append(samples, advice.Sample{Zone: z.Name, Rate: z.Rate, Cells: places[z.Name], Turns: turns})
-	}
-	for width, speedup := range advice.Widths(p.cores/max(cellCount, 1), ratio(stageMs, b.census.CallMs(p.Name))) {
-		curves := b.market.Curves(pool, b.unlimited, attempts, turn, speedup)
-		for i, s := range samples {
-			samples[i].Curves = append(s.Curves, advice.Curve{Curve: curves[s.Zone], Width: width})
+	return p.demand.Draw(b.market.Forecast(pool, b.unlimited, attempts, turn), b.facts(p), layout, turn)
+}
+
+// learnMoves counts the work that came to a pool to be in time, and not for its price.
+func (b *Brain) learnMoves(to *pool, elapsed time.Duration, r *pb.PoolReport) {
+	to.movedHere *= fade(elapsed, spareMemory)
+	pools := b.out.Terms.GetPools()
+	for _, w := range r.GetGates().GetStages() {
+		if s := named(named(b.out.Terms.GetPlans(), w.Plan).GetStages(), w.Stage); s.GetOr() == to.Name {
+			if own := named(pools, s.Pool); !own.GetClosed() && own.GetPrice() <= named(pools, to.Name).GetPrice() {
+				to.movedHere += w.Seconds + w.LostSeconds
+			}
 		}
 	}
-	return samples
 }
 
 // Demand returns what DrawCurves has learned of one of the service's pools.

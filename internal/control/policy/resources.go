@@ -82,6 +82,8 @@ type pool struct {
 	// portions is what each of the census's zones could reach at the latest prices, if that is known.
 	portions map[string]census.Portion
 	demand   advice.Demand
+	// movedHere is the part of extra that learnMoves counts.
+	movedHere float64
 	// weights is how much of the pool a request of each endpoint could use.
 	weights map[string]float64
 }
