@@ -31,8 +31,8 @@ type draft struct {
 	guesses                  guesses
 	// final says that every verdict is taken as sure.
 	final bool
-	// A draft that is spoilt must be made again from all of its records.
-	spoilt, tooLarge bool
+	// A draft that is spoilt must be made again from all of its records. Its counts are still right, unless it is miscounted.
+	spoilt, miscounted, tooLarge bool
 }
 
 func (d *draft) add(from *tallier, r *uplift.Record) error {
@@ -57,9 +57,11 @@ func (d *draft) add(from *tallier, r *uplift.Record) error {
 		held, share = &d.unfairDoubts, unfairDoubtsShare
 	}
 	if *held == from.store.layout.blockRows/share {
-		d.guesses.add(r.ID, fair)
-		d.sums.Add(r, fair)
-		return err
+		d.guesses.add(r, fair)
+		if d.sums.Add(r, false); fair {
+			d.sums.Redeem(r, false)
+		}
+		return errors.Join(err, from.filing.add(r))
 	}
 	*held++
 	d.doubts.Add(r)
@@ -85,42 +87,51 @@ func (d *draft) encode(h tallyHead) tally {
 	for _, section := range [][]byte{d.clients.encode(), block.Compress(rollouts), d.doubts.Compressed(), block.Compress(sums)} {
 		data = protowire.AppendBytes(data, section)
 	}
-	if h.Guessed = len(d.guesses) > 0; h.Guessed {
-		data = append(data, d.guesses.compressed()...)
-	}
-	return newTally(h, data)
+	guesses := d.guesses.encode()
+	h.Guessed = guesses != nil
+	return newTally(h, append(data, guesses...))
 }
 
 // unpacked is the contents of a tally.
 type unpacked struct {
-	clients, rollouts, compressedSums, compressedGuesses []byte
-	doubts                                               block.Block
+	clients, rollouts, compressedSums, guesses []byte
+	doubts                                     block.Block
 }
 
 var errShortTally = errors.New("a stored tally is cut short")
 
 func (t *tally) unpack() (u unpacked, err error) {
-	var sections [4][]byte
+	var rollouts, doubts []byte
+	sections := []*[]byte{&u.clients, &rollouts, &doubts, &u.compressedSums}
 	rest, listed := bytes.CutPrefix(t.data, []byte{listsClients})
-	for i := range sections {
-		if i == 0 && !listed {
-			continue
-		}
-		var n int
-		if sections[i], n = protowire.ConsumeBytes(rest); n < 0 {
-			return u, errShortTally
-		}
-		rest = rest[n:]
+	if !listed {
+		sections = sections[1:]
 	}
-	u.clients, u.compressedSums, u.compressedGuesses = sections[0], sections[3], rest
-	u.rollouts, err = block.Decompress(sections[1])
-	return u, errors.Join(err, u.doubts.Decode(sections[2]))
+	if u.guesses, err = cutSections(rest, sections...); err != nil {
+		return u, err
+	}
+	u.rollouts, err = block.Decompress(rollouts)
+	return u, errors.Join(err, u.doubts.Decode(doubts))
 }
 
-func (u *unpacked) mergeInto(h *uplift.Hour) error {
+// cutSections takes strings of bytes, each after its length, from the start of data.
+func cutSections(data []byte, sections ...*[]byte) (rest []byte, err error) {
+	for _, section := range sections {
+		var n int
+		if *section, n = protowire.ConsumeBytes(data); n < 0 {
+			return nil, errShortTally
+		}
+		data = data[n:]
+	}
+	return data, nil
+}
+
+func (u *unpacked) mergeInto(h *uplift.Hour) error { return u.mergeBy(h.Merge) }
+
+func (u *unpacked) mergeBy(merge func(rollouts, sums []byte) error) error {
 	sums, err := block.Decompress(u.compressedSums)
 	if err != nil {
 		return err
 	}
-	return h.Merge(u.rollouts, sums)
+	return merge(u.rollouts, sums)
 }

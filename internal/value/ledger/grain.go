@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"errors"
 	"io"
 	"time"
 
@@ -43,6 +44,12 @@ func (g grain) start(number int64) int64  { return (number - g.firstNumber) * g.
 // firstFrom is the first that starts no earlier than a time.
 func (g grain) firstFrom(issued int64) int64 { return g.number(issued + g.seconds - 1) }
 
+// deleteBefore deletes the tallies that end by a time, and the filed outcomes of all that start before it.
+func (g grain) deleteBefore(batch *pebble.Batch, issued int64) error {
+	return errors.Join(deleteHours(batch, g.number(issued), g.heads, g.pieces),
+		batch.DeleteRange(tableFiled.key(uint64(g.firstNumber)), tableFiled.key(uint64(g.firstFrom(min(issued, endOfTime)))), nil))
+}
+
 // A reach says that a grain's tallies cover the rows of all blocks before Tallied that were issued From on.
 type reach struct {
 	Tallied uint64
@@ -62,7 +69,7 @@ func (s *store) setReach(batch *pebble.Batch, g grain, r reach) error {
 		return batch.Set(tableTallied.key(), encode(&s.tallied), nil)
 	}
 	if r.From > s.fine.From {
-		if err := deleteHours(batch, fine.number(r.From), fine.heads, fine.pieces); err != nil {
+		if err := fine.deleteBefore(batch, r.From); err != nil {
 			return err
 		}
 	}
@@ -98,13 +105,13 @@ func (t *tallier) giveUpOlder(now int64) error {
 	})
 }
 
-// coverPart adds to heads the tallies of a time within one hour. Only what the fine tallies lack is read from the records.
+// coverPart adds to heads the tallies of a time within one hour. Only what the fine tallies lack is read from the index of seconds.
 func (t *tallier) coverPart(ctx context.Context, heads tallyHeads, since, until int64) error {
 	read := func(from, to int64) error {
 		if from >= to {
 			return nil
 		}
-		d, err := t.remake(ctx, from, to, endOfTime)
+		d, err := t.sumPart(ctx, from, to)
 		if number := fine.number(from); err == nil {
 			t.fresh[number] = d.encode(tallyHead{Hour: number})
 			heads[number] = t.fresh[number].tallyHead
@@ -126,4 +133,17 @@ func (t *tallier) coverPart(ctx context.Context, heads tallyHeads, since, until 
 		err = read(fine.start(last), until)
 	}
 	return err
+}
+
+// sumPart reads the blocks if the index lacks some, or if the hour has a kept tally, whose clients must be compared with theirs.
+func (t *tallier) sumPart(ctx context.Context, since, until int64) (d *draft, err error) {
+	hour := uint64(hourOf(since))
+	err = eachBetween(t.db, tableKeptHeads.key(hour), tableKeptHeads.key(hour+1), func(_, _ []byte) error { return errNotIndexed })
+	if err == nil {
+		d, err = t.sumSeconds(ctx, since, until, endOfTime, t.end)
+	}
+	if errors.Is(err, errNotIndexed) {
+		return t.remake(ctx, since, until, endOfTime)
+	}
+	return d, err
 }

@@ -18,6 +18,7 @@ const extendedFormat = 2
 type table byte
 
 const (
+	tableFiled      table = 'a' // hour, source, drawer and checksum: outcomes that its tally guesses about
 	tableBlocks     table = 'b' // block number: a sealed, compressed block
 	tableCounted    table = 'c' // the prune time of the backup whose estimators were adopted
 	tableDate       table = 'd' // the date of that backup
@@ -30,6 +31,8 @@ const (
 	tableKeys       table = 'k' // position, newest first: a signing key
 	tableFineReach  table = 'l' // what the fine tallies cover
 	tableMeta       table = 'm' // the meta record
+	tableRuns       table = 'n' // a run's first block: what it covers, and its parts
+	tableSeconds    table = 'o' // that block, five minutes' number and index: a piece of the run's part
 	tableDoomed     table = 'p' // the latest time that a prune has begun to delete before
 	tableFineHeads  table = 'q' // five minutes' number: the head of their tally
 	tableFine       table = 'r' // that number, checksum and index: a piece of their tally

@@ -118,6 +118,9 @@ func (m *machine) run(db pebble.Reader, batch *pebble.Batch, c command, number u
 		defer m.publishKeys()
 		return nil, s.addKey(batch, body)
 	case commandPrune:
+		if number == 0 && isIndexStep(body) {
+			return []byte{1}, applyEdits(batch, body[1:])
+		}
 		if number == 0 && isTallyStep(body) {
 			if taken, err := s.takeTallyStep(db, batch, body); err != nil || !taken {
 				return nil, err

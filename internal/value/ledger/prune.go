@@ -27,9 +27,9 @@ type debris struct {
 // The first step refuses such tokens from then on, since the seen set is about to forget them.
 func (s *store) prune(db pebble.Reader, batch *pebble.Batch, before int64, cursor []byte) (rows int64, next []byte, err error) {
 	if before > s.doomedBefore {
-		err := errors.Join(deleteDays(batch, s.doomedBefore, before), deleteHours(batch, fine.number(before), fine.heads, fine.pieces))
+		err := errors.Join(deleteDays(batch, s.doomedBefore, before), fine.deleteBefore(batch, before), hourly.deleteBefore(batch, before), pruneRuns(db, batch, before))
 		s.doomedBefore = before
-		if err := errors.Join(err, batch.Set(tableDoomed.key(), encode(&before), nil), deleteHours(batch, hourOf(before), tableHeads, tableTallies)); err != nil {
+		if err := errors.Join(err, batch.Set(tableDoomed.key(), encode(&before), nil)); err != nil {
 			return 0, nil, err
 		}
 	}

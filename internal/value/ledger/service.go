@@ -176,7 +176,7 @@ func (s service) Prune(ctx context.Context, request *ebbv1.PruneRequest) (*ebbv1
 	if err := checkPruneTime(before, s.surelyNow()); err != nil {
 		return nil, err
 	}
-	if isTallyStep(request.Cursor) {
+	if isTallyStep(request.Cursor) || isIndexStep(request.Cursor) {
 		return nil, status.Error(codes.InvalidArgument, "that is no cursor of a prune")
 	}
 	// A step may write, and nothing that a scan holds on to comes back before it ends.

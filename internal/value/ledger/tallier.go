@@ -29,6 +29,7 @@ type tallier struct {
 	from    int64
 	heads   tallyHeads
 	fresh   map[int64]tally // Those that are not in the database.
+	filing  *filing         // Nil unless they are to be stored.
 
 	// without are the kept tallies whose clients are left out of a tally that is made anew.
 	without []hourCopy
@@ -138,7 +139,7 @@ func (t *tallier) advance(ctx context.Context, to uint64, first, last int64) err
 		var size int
 		for _, d := range drafts {
 			d.tidy(t.latest)
-			size += d.sums.Bytes() + 2*guessBytes*len(d.guesses)
+			size += d.sums.Bytes() + 2*guessBytes*len(d.guesses.added)
 		}
 		if size > draftBytes && (len(drafts) > 1 && number >= t.tallied+leastBlocks || size > 4*draftBytes) {
 			reached = number + 1
@@ -153,7 +154,7 @@ func (t *tallier) advance(ctx context.Context, to uint64, first, last int64) err
 		}
 		due := h.From != from || h.Open && t.latest >= end+uplift.OpenSeconds
 		if !due {
-			due, err = t.review(hour, func(token.ID, guess) {})
+			_, due, err = t.review(hour)
 		}
 		if due {
 			drafts[hour], err = t.reopen(hour)
@@ -182,8 +183,9 @@ func (t *tallier) addBlock(drafts map[int64]*draft, number uint64, rows *block.B
 					drafts[hour], err = t.reopen(hour)
 				}
 				// A block that has lost notices adds up only with all the others.
-				own = drafts[hour]
-				own.spoilt = own.spoilt || number < t.store.thinned
+				if own = drafts[hour]; number < t.store.thinned {
+					own.spoilt, own.miscounted = true, true
+				}
 			}
 		}
 		return own != nil && err == nil
@@ -206,7 +208,7 @@ func (t *tallier) reopen(hour int64) (*draft, error) {
 	d := &draft{sums: uplift.NewHour(t.levels, rollouts)}
 	h, stored := t.heads[hour]
 	if from, _ := t.span(hour); !stored || h.From != from {
-		d.spoilt = stored
+		d.spoilt, d.miscounted = stored, stored
 		return d, nil
 	}
 	u, err := t.unpack(hour)
@@ -229,27 +231,31 @@ func (t *tallier) unpack(hour int64) (unpacked, error) {
 func (t *tallier) finish(ctx context.Context, hour int64, d *draft, through uint64) (err error) {
 	h, stored := t.heads[hour]
 	if stored && !d.spoilt && !d.tooLarge {
-		u, err := t.unpack(hour)
-		if err = errors.Join(err, u.mergeInto(d.sums)); err != nil {
+		if err := t.mergeRevised(ctx, hour, d); err != nil {
 			return err
 		}
-		if _, err := t.review(hour, d.guesses.join); err != nil {
-			return err
-		}
-		d.spoilt = d.guesses.spoil(d.assignments)
 	}
 	from, to := t.span(hour)
 	now := t.latest
 	if stored && !h.Open {
 		now = max(now, to+uplift.OpenSeconds)
 	}
-	if d.tidy(now); d.spoilt && !d.tooLarge {
+	through = max(through, h.Through)
+	if d.tidy(now); d.spoilt && !d.miscounted && !d.tooLarge {
+		if again, err := t.sumSeconds(ctx, from, to, now, through); err == nil {
+			again.assignments, again.facts, again.clients = d.assignments, d.facts, d.clients
+			d = again
+		} else if !errors.Is(err, errNotIndexed) {
+			return err
+		}
+	}
+	if d.spoilt && !d.tooLarge {
 		if d, err = t.remake(ctx, from, to, now); err != nil {
 			return err
 		}
 		through = t.end
 	}
-	t.fresh[hour] = d.encode(tallyHead{Hour: hour, Through: max(through, h.Through), From: from, Open: now < to+uplift.OpenSeconds})
+	t.fresh[hour] = d.encode(tallyHead{Hour: hour, Through: through, From: from, Open: now < to+uplift.OpenSeconds})
 	t.heads[hour] = t.fresh[hour].tallyHead
 	return nil
 }
@@ -274,8 +280,7 @@ func (t *tallier) sumUp(ctx context.Context, since, until, now int64, known upli
 	var thinned, spoilt bool
 	err := t.eachBlock(ctx, 0, t.end, since, until, func(number uint64, rows *block.Block) (err error) {
 		newest := summarize(rows).Newest
-		// Most blocks are read only for a few late outcomes.
-		rows.Rows = slices.DeleteFunc(rows.Rows, func(r block.Row) bool { return int64(r.Issued) < since || int64(r.Issued) >= until })
+		keepWithin(rows, since, until)
 		if thinned = thinned || number < t.store.thinned; thinned {
 			err = t.store.restoreNotices(t.db, rows)
 		}
@@ -290,6 +295,11 @@ func (t *tallier) sumUp(ctx context.Context, since, until, now int64, known upli
 	d.tidy(now)
 	d.spoilt = d.spoilt || spoilt
 	return d, err
+}
+
+// keepWithin drops the rows of other times. Most blocks are read only for a few late outcomes.
+func keepWithin(rows *block.Block, since, until int64) {
+	rows.Rows = slices.DeleteFunc(rows.Rows, func(r block.Row) bool { return int64(r.Issued) < since || int64(r.Issued) >= until })
 }
 
 // addNoticesOfOpenOutcomes adds the sealed notices that restoreNotices left out for the sake of outcomes in the open block.

@@ -305,6 +305,7 @@ func finelyTallied(t *testing.T) bare {
 	b.apply(commandClose.with(0, nil))
 	b.tallyBy(t, hourly, math.MaxInt)
 	b.tallyBy(t, fine, math.MaxInt)
+	b.applyAll(b.nextRun(t, historyStart))
 	return b
 }
 
@@ -330,16 +331,13 @@ func requests(source uint64, n int) (notices, outcomes []uplift.Record) {
 	return notices, outcomes
 }
 
-// This test is expected to fail. See journal/parts-of-hours.md.
 func TestAReportFromAnySecondReadsNoRecord(t *testing.T) {
 	t.Parallel()
-	if finelyTallied(t).rowsRead(t, historyStart+3001, endOfTime) > 0 {
-		t.Skip("expected to fail: no tally begins then")
+	if read := finelyTallied(t).rowsRead(t, historyStart+3001, endOfTime); read > 0 {
+		t.Errorf("it read %d", read)
 	}
-	t.Error("the bug is gone: make this an ordinary test, and change the README")
 }
 
-// This test is expected to fail. See journal/parts-of-hours.md.
 func TestLateNoticesMakeNoReportReadTheirHourAgain(t *testing.T) {
 	t.Parallel()
 	b := newBare(smallLayout, 4<<20)
@@ -349,9 +347,8 @@ func TestLateNoticesMakeNoReportReadTheirHourAgain(t *testing.T) {
 	b.apply(commandClose.with(0, nil))
 	b.tally(t, math.MaxInt)
 	if b.add(notices); b.rowsRead(t, 0, endOfTime) > len(notices) {
-		t.Skip("expected to fail: sums cannot give up the outcomes that were filed as unfair")
+		t.Error("it read more than the new notices and the outcomes that they vouch for")
 	}
-	t.Error("the bug is gone: make this an ordinary test, and change the README")
 }
 
 // One outcome in 50 is late, so every later block has some from the time that must be read.

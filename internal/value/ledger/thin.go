@@ -28,7 +28,7 @@ const (
 	maxThinnedBytes = 2<<20 - 1024
 )
 
-// thinRound thins the next blocks that are old enough, and have been tallied.
+// thinRound thins the next blocks that are old enough, and have been tallied and indexed.
 // The leader does the work and sends the result, which spares the thread that applies new records.
 func (s service) thinRound(ctx context.Context) (rest time.Duration, err error) {
 	if !s.upgraded() && s.versions.allNewFor() < rollbackWindow {
@@ -41,6 +41,11 @@ func (s service) thinRound(ctx context.Context) (rest time.Duration, err error) 
 			return err
 		} else if busy {
 			to = min(to, finely)
+		}
+		if unindexed, err := readBacklog(db, s.cfg.layout, from, s.surelyNow()); err != nil {
+			return err
+		} else if unindexed.wanted {
+			to = min(to, unindexed.first)
 		}
 		proposals, err = thinBlocks(ctx, db, s.cfg.layout, from, to, s.surelyNow())
 		return err
@@ -75,8 +80,7 @@ func thinBlocks(ctx context.Context, db pebble.Reader, l layout, from, to uint64
 		if err := errors.Join(decode(&sum)(value), ctx.Err()); err != nil {
 			return err
 		}
-		// A block that is dated far ahead holds up no other.
-		if age := now - sum.Newest; len(proposals) == thinRoundBlocks || max(age, -age) < thinAfter {
+		if len(proposals) == thinRoundBlocks || apart(now, sum.Newest) < thinAfter {
 			return io.EOF
 		}
 		number, body := be.Uint64(key[1:]), []byte(nil)

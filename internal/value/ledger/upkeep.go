@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -53,6 +54,10 @@ func (n *Node) keepUp(ctx context.Context) {
 			s.repeat(ctx, "tally new records, so reports are slower", func(ctx context.Context) (time.Duration, error) { return s.tallyNew(ctx, g) })
 		})
 	}
+	chores.Go(func() {
+		levels := uplift.Levels{}
+		s.repeat(ctx, "index new records, so reports are slower", func(ctx context.Context) (time.Duration, error) { return s.runRound(ctx, levels) })
+	})
 	chores.Go(func() { s.repeat(ctx, "merge a day's tallies, so reports are slower", s.dayRound) })
 	chores.Go(func() { s.repeat(ctx, "delete answered notices, so the ledger takes more disk", s.thinRound) })
 	chores.Wait()
@@ -108,6 +113,10 @@ func (s service) tallyRound(ctx context.Context, g grain, to uint64) (written ui
 		}
 		t, err := newTallier(db, s.cfg.layout, u.levels)
 		if err == nil {
+			t.filing = &filing{propose: func(proposals [][]byte) error {
+				_, err := s.proposeSteps(ctx, proposals)
+				return err
+			}}
 			t, err = t.round(ctx, g, to, s.surelyNow())
 		}
 		if err != nil {
@@ -122,6 +131,8 @@ func (s service) tallyRound(ctx context.Context, g grain, to uint64) (written ui
 // round returns a tallier that has taken a grain's tallies towards a block.
 func (t *tallier) round(ctx context.Context, g grain, to uint64, now int64) (*tallier, error) {
 	own, err := t.of(g)
+	own.filing = cmp.Or(t.filing, new(filing))
+	own.filing.grain = g
 	if err == nil && g == fine {
 		err = own.giveUpOlder(now)
 	}
@@ -138,6 +149,13 @@ func (s service) proposeFromView(ctx context.Context, steps func(context.Context
 		proposals, err = steps(ctx, db)
 		return err
 	})
+	if err != nil {
+		return 0, err
+	}
+	return s.proposeSteps(ctx, proposals)
+}
+
+func (s service) proposeSteps(ctx context.Context, proposals [][]byte) (written uint64, err error) {
 	for i := 0; i < len(proposals) && err == nil; i++ {
 		written, err = written+uint64(len(proposals[i])), s.proposeTallyStep(ctx, proposals[i])
 	}
@@ -146,6 +164,7 @@ func (s service) proposeFromView(ctx context.Context, steps func(context.Context
 
 // proposals store what t has made.
 func (t *tallier) proposals() (all [][]byte) {
+	all = t.filing.take()
 	for _, hour := range slices.Sorted(maps.Keys(t.fresh)) {
 		fresh := t.fresh[hour]
 		all = append(all, fresh.proposals()...)
@@ -154,7 +173,7 @@ func (t *tallier) proposals() (all [][]byte) {
 		first := tallyHead{Hour: t.grain.number(t.from), From: t.from}
 		all = append(all, tallyStep{Head: first, Tallied: t.tallied, Digest: t.heads.digest(first.Hour)}.proposal(nil))
 	}
-	return all
+	return append(all, t.filing.deleted...)
 }
 
 func (t *tally) proposals() (all [][]byte) {

@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	firstHourFormat, hourFormat = 1, 2
+	firstHourFormat, hourFormat = 1, 3
 	// OpenSeconds is how long after a request its notice is expected. An Hour keeps younger times apart, in case another version turns out to have served then.
 	OpenSeconds = 30
 )
@@ -30,9 +30,19 @@ type Hour struct {
 type part struct {
 	outcomes bool
 	name     string
-	// unfair records are from a time whose notices were lost.
-	unfair bool
+	standing standing
 }
+
+// A standing says whether records are from a time whose notices arrived. The numbers are stored.
+type standing int64
+
+const (
+	standsFair standing = iota
+	standsUnfair
+	// These are among the unfair ones too, but have since proved fair, or seem so for now.
+	standsRedeemed
+	standsTrusted
+)
 
 // NewHour returns empty sums. They can be merged with any that saw no change of version beyond those in others.
 func NewHour(levels Levels, others Rollouts) *Hour {
@@ -51,21 +61,41 @@ func (h *Hour) part(p part) *Tally {
 	if t == nil {
 		t = NewTally(!p.outcomes)
 		t.Levels, t.rollouts, t.spans, t.byUnit = h.levels, h.rollouts, h.spans, h.spans == nil
-		h.parts[p] = t
+		if h.parts[p] = t; p.standing > standsUnfair {
+			t.rollouts = Rollouts{} // h has counted these replies.
+		}
 	}
 	return t
 }
 
 // Add counts a record. fair is the verdict of [FairIDs], or true if its request's notice has come.
 func (h *Hour) Add(r *Record, fair bool) {
+	if fair {
+		h.add(r, standsFair)
+	} else {
+		h.add(r, standsUnfair)
+	}
+}
+
+// Redeem makes a record count as fair, once h is merged with the sums that have it as unfair.
+// Unless that is sure, it is only trusted; see [Hour.MergeUntrusted].
+func (h *Hour) Redeem(r *Record, sure bool) {
+	if sure {
+		h.add(r, standsRedeemed)
+	} else {
+		h.add(r, standsTrusted)
+	}
+}
+
+func (h *Hour) add(r *Record, s standing) {
 	half := *r
 	if r.First {
 		half.HasOutcome = false
-		h.part(part{unfair: !fair}).count(&half, true)
+		h.part(part{standing: s}).count(&half, true)
 	}
 	if r.HasOutcome {
 		half.First, half.HasOutcome, half.Name = false, true, ""
-		h.part(part{true, r.Name, !fair}).count(&half, true)
+		h.part(part{true, r.Name, s}).count(&half, true)
 	}
 }
 
@@ -149,23 +179,34 @@ func (h *Hour) Encode() (rollouts, sums []byte) {
 		}
 	}
 	h.rollouts.code(&head)
-	h.code(&body)
+	h.code(&body, true)
 	return head.data, body.data
 }
 
-func (h *Hour) code(c *coder) {
-	eachKey(c, h.parts, func(p part) { h.part(part{c.flag(p.outcomes), c.text(p.name), c.flag(p.unfair)}).code(c) })
+func (h *Hour) code(c *coder, trust bool) {
+	eachKey(c, h.parts, func(p part) {
+		if p = (part{c.flag(p.outcomes), c.text(p.name), standing(c.integer(int64(p.standing)))}); trust || p.standing != standsTrusted {
+			h.part(p).code(c)
+		} else {
+			NewTally(false).code(c)
+		}
+	})
 }
 
 // Merge adds another Hour's stored form. After an error, h is of no use.
-func (h *Hour) Merge(rollouts, sums []byte) error {
+func (h *Hour) Merge(rollouts, sums []byte) error { return h.merge(rollouts, sums, true) }
+
+// MergeUntrusted is Merge, but the records that the other only trusted count as unfair again.
+func (h *Hour) MergeUntrusted(rollouts, sums []byte) error { return h.merge(rollouts, sums, false) }
+
+func (h *Hour) merge(rollouts, sums []byte, trust bool) error {
 	if h.spans == nil {
 		if err := h.rollouts.Merge(rollouts); err != nil {
 			return err
 		}
 	}
 	c := coder{data: sums, reading: true, firstFormat: len(rollouts) > 0 && rollouts[0] == firstHourFormat}
-	if h.code(&c); c.bad || len(c.data) > 0 {
+	if h.code(&c, trust); c.bad || len(c.data) > 0 {
 		return errBadHour
 	}
 	return nil
@@ -184,21 +225,33 @@ func (h *Hour) Names() []string {
 // Fill gives an empty Tally what it would have made of the records behind a sum.
 func (h *Hour) Fill(t *Tally) {
 	t.spans = h.spans
-	for _, p := range []part{{}, {true, t.Name, false}, {unfair: true}, {true, t.Name, true}} {
-		switch from := h.parts[p]; {
-		case from == nil:
-		case p.unfair && t.missingIsZero:
-			t.outcomes, t.unnoticed = t.outcomes+from.outcomes, t.unnoticed+from.outcomes
-			for key, c := range from.cells {
-				for _, s := range c.served {
-					key.Segment, _ = t.segment(from.segments[key.Segment].name)
-					t.cell(key.Cell, c.plan, c.units).serve(s.Version, s.Replies)
-				}
+	for s := range standsTrusted + 1 {
+		for _, p := range []part{{standing: s}, {true, t.Name, s}} {
+			if from := h.parts[p]; from != nil && (t.missingIsZero || s <= standsUnfair) {
+				t.fill(p, from)
 			}
-		default:
-			var written coder
-			from.code(&written)
-			t.code(&coder{data: written.data, reading: true, skipCounts: p.outcomes == t.missingIsZero})
 		}
 	}
+}
+
+func (t *Tally) fill(p part, from *Tally) {
+	if p.standing == standsUnfair && t.missingIsZero {
+		t.outcomes, t.unnoticed = t.outcomes+from.outcomes, t.unnoticed+from.outcomes
+		for key, c := range from.cells {
+			for _, s := range c.served {
+				key.Segment, _ = t.segment(from.segments[key.Segment].name)
+				t.cell(key.Cell, c.plan, c.units).serve(s.Version, s.Replies)
+			}
+		}
+		return
+	}
+	if p.standing > standsUnfair { // Their outcomes and replies have just been counted.
+		t.outcomes, t.unnoticed = t.outcomes-from.outcomes, t.unnoticed-from.outcomes
+		for _, c := range from.cells {
+			c.served = nil
+		}
+	}
+	var written coder
+	from.code(&written)
+	t.code(&coder{data: written.data, reading: true, skipCounts: p.outcomes == t.missingIsZero})
 }
