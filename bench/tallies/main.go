@@ -1,7 +1,7 @@
 // Command tallies fills a running ledger with made-up records of the last days, to time reports on.
 //
 // Segments are uneven, most outcomes take seconds and a few take hours, a new model is rolled out
-// every few days, and notices are lost for ten minutes.
+// every few days, and notices are lost for a while.
 package main
 
 import (
@@ -23,12 +23,13 @@ import (
 const day = 24 * 3600
 
 type options struct {
-	Ledger   string `arg:"" help:"The address of a ledger node."`
-	Records  int    `default:"100000000" help:"About how many notices and outcomes to add."`
-	Days     int64  `default:"14"`
-	Segments int    `default:"8"`
-	Clients  int    `default:"1000"`
-	Seed     uint64 `default:"1"`
+	Ledger   string  `arg:"" help:"The address of a ledger node."`
+	Records  int     `default:"100000000" help:"About how many notices and outcomes to add."`
+	Days     float64 `default:"14"`
+	Segments int     `default:"8"`
+	Clients  int     `default:"1000"`
+	Outage   int64   `default:"600" help:"For how many seconds notices are lost."`
+	Seed     uint64  `default:"1"`
 }
 
 func main() {
@@ -52,8 +53,8 @@ func (o *options) makeUp(give func(*pb.ScanPart, *block.Block) error) error {
 	for i := range ids {
 		ids[i].Source = random.Uint64() >> 1
 	}
-	seconds, due := o.Days*day, map[int64][]uplift.Record{}
-	start := time.Now().Unix() - seconds
+	seconds, due := int64(o.Days*day), map[int64][]uplift.Record{}
+	start, lost := time.Now().Unix()-seconds, seconds/1200*600
 	var rows block.Block
 	for at := range seconds {
 		rate := float64(o.Records) / 2 / float64(seconds) * (1 + 0.6*math.Sin(2*math.Pi*float64(at)/day))
@@ -68,7 +69,7 @@ func (o *options) makeUp(give func(*pb.ScanPart, *block.Block) error) error {
 				delay = 6 * 3600 * random.Float64()
 			}
 			due[at+int64(delay)] = append(due[at+int64(delay)], r)
-			if r.HasOutcome, r.Outcome = false, 0; at/600 != seconds/1200 {
+			if r.HasOutcome, r.Outcome = false, 0; at < lost || at >= lost+o.Outage {
 				rows.Add(&r)
 			}
 		}
