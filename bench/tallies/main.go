@@ -5,9 +5,11 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/alecthomas/kong"
@@ -22,24 +24,52 @@ import (
 
 const day = 24 * 3600
 
+var key = []byte("a key for this benchmark only")
+
 type options struct {
-	Ledger   string  `arg:"" help:"The address of a ledger node."`
-	Records  int     `default:"100000000" help:"About how many notices and outcomes to add."`
-	Days     float64 `default:"14"`
-	Segments int     `default:"8"`
-	Clients  int     `default:"1000"`
-	Outage   int64   `default:"600" help:"For how many seconds notices are lost."`
-	Seed     uint64  `default:"1"`
+	Ledger   []string `arg:"" help:"The addresses of ledger nodes."`
+	Live     bool     `help:"Send signed tokens, as relays do, instead of restoring. They must be under 7 days old."`
+	Records  int      `default:"100000000" help:"About how many notices and outcomes to add."`
+	Days     float64  `default:"14"`
+	Segments int      `default:"8"`
+	Clients  int      `default:"1000"`
+	Outage   int64    `default:"600" help:"For how many seconds notices are lost."`
+	Seed     uint64   `default:"1"`
 }
 
 func main() {
 	var o options
 	cli := kong.Parse(&o)
-	client, err := ledgerclient.New(ledgerclient.Config{Addrs: []string{o.Ledger}})
+	client, err := ledgerclient.New(ledgerclient.Config{Addrs: o.Ledger, Key: func() []byte { return key }})
 	cli.FatalIfErrorf(err)
+	if o.Live {
+		cli.FatalIfErrorf(o.makeUp(func(_ *pb.ScanPart, rows *block.Block) error { return record(client, rows) }))
+		return
+	}
 	done, err := client.RestoreParts(context.Background(), o.makeUp)
 	cli.FatalIfErrorf(err)
 	fmt.Println("added", done.Added, "records")
+}
+
+func record(client *ledgerclient.Client, rows *block.Block) error {
+	var entries []*pb.LedgerEntry
+	signer := token.NewSigner(key)
+	_ = rows.Each(func(r *uplift.Record) error {
+		if entries = append(entries, &pb.LedgerEntry{Token: signer.Sign(r.Assignment)}); r.HasOutcome {
+			entries[len(entries)-1].Outcome = new(r.Outcome)
+		}
+		return nil
+	})
+	for batch := range slices.Chunk(entries, ledgerclient.MaxBatch) {
+		statuses, err := client.Append(context.Background(), batch)
+		for _, s := range statuses {
+			err = cmp.Or(err, ledgerclient.Refusal(s))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (o *options) makeUp(give func(*pb.ScanPart, *block.Block) error) error {

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -219,4 +220,22 @@ func TestATallyThatFiledNothingIsMadeAgainOnlyIfAGuessIsWrong(t *testing.T) {
 	}
 	b.add(notices)
 	b.requireAsScanned(t, b.scan(t), 0, endOfTime)
+}
+
+func TestEveryNodeOfABusyLedgerGetsItsSecondsIndexed(t *testing.T) {
+	slowtest.Sweep(t)
+	t.Parallel()
+	c, at := newCluster(t, 3), time.Now().Add(-2*time.Hour).Truncate(time.Hour).Add(time.Second)
+	c.send(newSource(1).entries(busyBlocks*smallLayout.blockRows, at))
+	want := c.scanReport()
+	for _, addr := range c.addrs {
+		eventually(t, "a report reads only the open block", func() bool {
+			var read uint64
+			q := ledgerclient.Query{Node: addr, Since: at, Until: at.Add(time.Second), Progress: func(done, _ uint64) { read = done }}
+			if err := differ(must(c.client.Report(patient(t), q, bothOutcomes)).Outcomes, want.Outcomes); err != nil {
+				t.Fatal(err)
+			}
+			return read < uint64(smallLayout.blockRows)
+		})
+	}
 }
