@@ -112,6 +112,8 @@ One file for each design decision: the problem, what was tried, and what failed.
 - [How the ledger stores a million records a second](ledger-layout.md)
 - [Reports from hourly tallies](hourly-tallies.md)
 - [Reports on parts of hours](parts-of-hours.md)
+- [Reports from any second](index-of-seconds.md)
+- [Late records no longer have their hour tallied again](late-verdicts.md)
 - [Winning back the ledger's intake](intake-in-0.4.md)
 - [Named outcomes and guardrails](named-outcomes.md)
 - [Four limits on records that stay, and one that went](limits-on-records.md)

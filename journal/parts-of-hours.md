@@ -18,7 +18,9 @@ On 60 million records of one day (`go run -C bench ./tallies ADDR --records 6000
 The report for 12 hours counted 0.2% more requests than `--scan`, and its worst estimate differed by 8% of a margin. That was before [estimates stopped jumping](least-width.md), and was not run again.
 The period began near lost notices, and a scan does not see an outcome's neighbors from before its period, which is the likely cause of the counts.
 
-## Not done
+## Not done then
+
+All but the last were taken up in [the index of seconds](index-of-seconds.md) and [late verdicts](late-verdicts.md).
 
 - An exact time between two tallies still reads records, and so does an age under five minutes.
 - An hour whose guesses about lost notices turn out wrong is still made again, and a report does that itself if the leader has not finished. Answering from the stale tally would be quick, and wrong by [up to three quarters](bugs/bug-tallies-depend-on-order.md).
