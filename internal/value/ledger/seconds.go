@@ -128,8 +128,8 @@ func (t *tallier) makeRun(ctx context.Context, from, to uint64) (made run, store
 func (t *tallier) sumSeconds(ctx context.Context, since, until, now int64, end uint64) (*draft, error) {
 	d := &draft{sums: uplift.NewHour(t.levels, uplift.Rollouts{})}
 	runs, err := readRuns(t.db)
-	for from, to := since, since; from < until && err == nil && !d.tooLarge; from = to {
-		to = min(fine.start(fine.number(from)+1), until)
+	for number := fine.number(since); fine.start(number) < until && err == nil && !d.tooLarge; number++ {
+		from, to := max(fine.start(number), since), min(fine.start(number+1), until)
 		err = partReader{t, d, from, to}.read(ctx, runs, end)
 		d.tidy(min(now, to)) // All of that time's changes of version are known.
 	}
