@@ -125,6 +125,7 @@ One file for each design decision: the problem, what was tried, and what failed.
 - [Withdrawing a plan only on proof](always-valid-withdrawals.md)
 - [Recording a request's whole chance of treatment](whole-chance.md)
 - [How narrow an interval can be](least-width.md)
+- [Room on one side of an interval](room-on-one-side.md)
 - [Learning value from features](learning-from-features.md)
 - [After a late upload, no rule can tell harm from delay](late-uploads.md)
 - [Recording the version that served](version-that-served.md)

@@ -81,6 +81,6 @@ I hoped that the bound would replace the smaller room for large arms. Without th
 
 Of its 59 cases, 52 are within 1.3, and all hold at least 93.6%. In the other seven the plain comparison holds 91% or less.
 Five of them are unequal sizes once the value is known, at 4.1 to 7.5, where the least possible for normal outcomes is 5.6.
-For the other two I have no lower bound. They over-cover at this small effect, but the narrower rules that I tried under-cover other outcomes.
+For the other two I have no lower bound. They over-cover at this small effect, but the narrower rules that I tried under-cover other outcomes. [Room on one side](room-on-one-side.md) later brought both within 1.3.
 
 In `bench/intervals` every case holds at least 95.8%, but for one in which the holdout seldom has a windfall and the plan takes nine tenths of them (29.5%). Those outcomes can be negative, so the bound has no say.
