@@ -199,7 +199,7 @@ func (c *Cell) startStep(p *part) {
 		return
 	}
 	usual := window(o.Stages[n].CostNs)
-	mayWait := max(scale(usual, leadWait), leastLeadWait, own.fullBatch(usual))
+	mayWait := max(Patience(usual), own.fullBatch(usual))
 	p.startBy = min(p.finishBy.Add(-scale(p.cost, own.pace)-own.trip-startMargin), c.now.Add(mayWait))
 	to.insert(p)
 	c.feed(to)
@@ -207,6 +207,9 @@ func (c *Cell) startStep(p *part) {
 		c.attend(p)
 	}
 }
+
+// Patience is the longest that a plan waits for its first core, given that stage's usual cost.
+func Patience(usual time.Duration) time.Duration { return max(scale(usual, leadWait), leastLeadWait) }
 
 // attend does what is due for a part, and has its order woken for the rest.
 func (c *Cell) attend(p *part) {
