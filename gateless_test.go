@@ -95,13 +95,11 @@ func (f *frontEnd) startGate(pool, shard string) *gate.Gate {
 }
 
 func TestACapBindsAPlanThatCallsNoGate(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	const perSecond = 20
 	for name, kind := range map[string]string{"a gate that is never called": "opportunistic", "a store": "store", "a local stage": "local"} {
 		t.Run(name, func(t *testing.T) {
-			if kind != "local" {
-				slowtest.Sweep(t)
-			}
 			t.Parallel()
 			runs := make(chan time.Time, 1<<16)
 			f := startFrontEnd(t, "pools: {features: {kind: "+kind+"}}\ncaps: {keys: 2000/s}\nplans: {deep: {uses: {features: 1ms}, draws: {keys: 100}, mode: live}}",

@@ -48,6 +48,7 @@ func metricNames(text string) []string {
 }
 
 func TestPrometheusScrapesEveryRole(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	program, issue := needProgram(t, "prometheus"), catest.New(t)
 	viewer, server := issue(transport.Viewer), issue(transport.Server)

@@ -259,15 +259,13 @@ func (r released) checkImport() {
 }
 
 func TestGroupsOfEverySizeThatEarlierVersionsMadeOpenWhole(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	for _, version := range []string{"0.2", "0.3"} {
 		archive := must(zip.OpenReader("testdata/groups/" + version + ".zip"))
 		t.Cleanup(func() { archive.Close() })
 		for _, shape := range must(fs.ReadDir(archive, ".")) {
 			t.Run(version+"/"+shape.Name(), func(t *testing.T) {
-				if shape.Name() != "1-to-3" {
-					slowtest.Sweep(t)
-				}
 				t.Parallel()
 				r := released{t, must(fs.Sub(archive, shape.Name()))}
 				if r.checkGroups(); strings.HasSuffix(shape.Name(), "-to-1") || shape.Name() == "3-to-3" {

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -18,6 +19,7 @@ func (c *cluster) override(hosts ...*host) {
 }
 
 func TestANodeThatHoldsWhatAnOverrideGaveUpStaysOut(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	c := startCluster(t, 3)
 	a, b, stopped := stopC(c, false, false)

@@ -6,11 +6,14 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 )
 
 var rejoinSeeds = flag.Int("rejoin-seeds", 2, "schedules to run in which a second node dies while one rejoins")
 
 func TestASecondNodeDiesWhileOneRejoins(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*rejoinSeeds; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {

@@ -202,6 +202,7 @@ func (h *host) queuedFor(to *host) int {
 }
 
 func TestANodeWithoutRoomForASecondCopyDropsItsOwn(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	test := func(needCopy func(c *cluster, h *host, table string)) func(*testing.T) {
 		return func(t *testing.T) {

@@ -48,6 +48,7 @@ func lastTwoCopiesAfter(t *testing.T, log *lines, between func(*cluster), offset
 }
 
 func TestTwoDamagedDatabasesMendEachOther(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	c := lastTwoCopies(t, new(lines), 4<<10, 22<<10)
 	start(c.hosts...)

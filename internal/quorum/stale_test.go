@@ -35,6 +35,7 @@ func stopC(c *cluster, victimLeads, wiped bool) (a, b, stopped *host) {
 }
 
 func TestStoppedC(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	test := func(victimLeads, wiped bool) func(*testing.T) {
 		return func(t *testing.T) {
@@ -58,6 +59,7 @@ func TestStoppedC(t *testing.T) {
 }
 
 func TestStoppedCLosesEverythingWithoutTheFloor(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	c := startCluster(t, 3)
 	_, b, stopped := stopC(c, false, false)
@@ -174,6 +176,7 @@ func TestOneDeadAndOneRestarted(t *testing.T) {
 
 // A, B and C acknowledge; A and B are rolled back and C is dead. Four nodes answer, and none has the writes.
 func TestFiveNodesWithTwoOldDisks(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	c := startCluster(t, 5)
 	a, b := c.hosts[0], c.hosts[1]

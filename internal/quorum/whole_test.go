@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/wire/identity"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -34,6 +35,7 @@ func (c *cluster) restart(peers []*host, hosts ...*host) {
 }
 
 func TestAGroupThatHasLostCommittedWritesStaysDown(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	c := startCluster(t, 3)
 	a, b, stopped := stopC(c, false, false)

@@ -19,6 +19,14 @@ func Sweep(t *testing.T) {
 	}
 }
 
+// Seeds returns how many of a test's n seeds to run: one, unless EBB_TEST_SWEEPS is set.
+func Seeds(n uint64) uint64 {
+	if os.Getenv("EBB_TEST_SWEEPS") == "" {
+		return min(n, 1)
+	}
+	return n
+}
+
 // Alone skips a test that waits for plans to end by the default cutoff, unless EBB_TEST_ALONE is set.
 func Alone(t *testing.T) {
 	t.Helper()

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/control/fanout"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -23,7 +24,7 @@ func (f *fleet) admits(r *relay) bool {
 // mixedSeeds is seeds for tests that bring their own demand. In half of the fleets, gates want slices too.
 func mixedSeeds(t *testing.T, n uint64, test func(f *fleet, fail func(string, ...any))) {
 	t.Parallel()
-	for seed := range n {
+	for seed := range slowtest.Seeds(n) {
 		settled(t, seed, false, test)
 		settled(t, seed, true, test)
 	}

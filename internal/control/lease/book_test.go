@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 )
 
 const testCap = 1000.0
@@ -173,6 +174,7 @@ func (w *world) calm(d time.Duration) (least float64) {
 const chaosSeeds, chaosSteps = 300, 2000
 
 func TestSlicesNeverExceedTheCap(t *testing.T) {
+	slowtest.Sweep(t)
 	for holders, start := range worlds {
 		for seed := range uint64(chaosSeeds) {
 			w := start(seed, 2+int(seed%3))

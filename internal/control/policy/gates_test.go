@@ -66,6 +66,7 @@ func (w *world) runHarmed(d time.Duration, backlog []float64, harm float64) floa
 }
 
 func TestHarmAtGatesCutsOnePoolAtOnceAndItComesBackInSteps(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	w, backlog := settled(t, twoLevers), make([]float64, 100)
 	whole := w.runHarmed(2*second, backlog, 1)

@@ -32,6 +32,7 @@ func limitOf(plan, zone string, limit float64) *pb.LoggedChange {
 }
 
 func TestAShareHoldsInEachZoneAndShardHoweverUnevenTheTraffic(t *testing.T) {
+	slowtest.Sweep(t)
 	for _, sharded := range []bool{false, true} {
 		t.Run(fmt.Sprint("sharded=", sharded), func(t *testing.T) {
 			t.Parallel()

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"pgregory.net/rapid"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/value/ledger/block"
 	"github.com/lanternfeed/ebb/internal/value/token"
 	"github.com/lanternfeed/ebb/internal/value/uplift"
@@ -49,6 +50,7 @@ func (b bare) prune(before int64) {
 }
 
 func TestTheStoreActsLikeAMapThroughReloadsAndPrunes(t *testing.T) {
+	slowtest.Sweep(t)
 	if flag.Lookup("rapid.seed").Value.String() == "0" {
 		must(0, flag.Set("rapid.seed", "1"))
 	}

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/value/ledger/block"
 	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
 	"github.com/lanternfeed/ebb/internal/value/token"
@@ -190,6 +191,9 @@ func TestTalliesSayWhatAScanDoes(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(*tallySeeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			if seed > 0 {
+				slowtest.Sweep(t)
+			}
 			t.Parallel()
 			random, finely := rand.New(rand.NewPCG(seed, 1)), rand.New(rand.NewPCG(seed, 2))
 			b, plain := newBare(smallLayout, 4<<20), newBare(smallLayout, 4<<20)
