@@ -29,12 +29,35 @@ These were settled by argument and by tests. No two of them were raced, since no
 | How does an existing cluster get its id? | It is derived: the number of the group's first history, and its count of seats. `ebb id` reads it from servers of 0.3. | Stamping it through the log needs every node upgraded first, so nothing is protected during the upgrade. It also leaves unstamped old disks to be judged somehow. |
 | Where is the generation stored? | It is the length of the list of forks, which 0.3 already stores and passes on. A rebuild is a fork that nobody can follow. | A new field seemed likely to be lost by a node of 0.3. The count alone [proved wrong](bugs/bug-rebuild-loses-to-older-overrides.md). |
 | One name, or one for each group? | One for each. Existing groups have unrelated numbers, and a controller and a ledger can be bootstrapped apart. | |
-| What does a process do with no id? | It accepts only a cluster that has had all of its addresses, and never changes. | Refusing to run would break every command line of 0.3, and `ebb stop` with them. A majority of addresses is the old guess. Requiring every address to answer makes `ebb stop` fail while a node is down. |
+| What does a process do with no id? | It accepts only a cluster that has had all of its addresses, and never changes. A cluster [that has been given its id](#when-the-id-is-required) refuses it. | Always refusing to run would break every command line of 0.3, and `ebb stop` with them. A majority of addresses is the old guess. Requiring every address to answer makes `ebb stop` fail while a node is down. |
 | Growth from three to five in place | Removed. | Two old disks are within what five may lose, and are a majority of the three. Version 0.3 needed three extra rules for that, and the size would have to leave the id. |
 | Where is the fence of an import? | In the group's roster, through the log. Every later proposal is dropped when it is applied, for both groups alike. A folder is fenced by a format number that no version starts on. | A command in each state machine is the same logic twice. |
 | How long is recording down in an import? | For the last pass only. Blocks are numbered, so each pass starts where the one before found the first unsealed block. | Fencing first would stop recording for the whole copy, which is hours at full size. |
 | How is another cluster's token told from an altered one? | Four bytes at the end of the body name the key. Version 0.3 ignores them. | A new token format would get the final `malformed` from old ledgers during an upgrade. Taking bits from the token's source makes collisions likely, and those drop records as duplicates. |
 | What does HTTP answer for such tokens? | 503 if nothing in the batch could be taken, and otherwise 200 with `"retry": true` for those entries. | Always 503 lets one token from a test cluster hold up a sender's queue for seven days. |
+
+## When the id is required
+
+At first the id was optional everywhere, so one script without it could still stop another cluster that had taken its addresses.
+
+| Rule | Verdict |
+|---|---|
+| Always, or after any `ebb bootstrap` of 0.4 | Version 0.3's manual creates a cluster with that command and no id, and none of the testers' cases gives one. |
+| Each member remembers that it was given it | Halfway through a rollout, a command would work or fail by which member answered first. An empty disk would forget. |
+| A command that turns it on | One more step to forget. |
+| **Once every member of a group has it**, kept in the roster | Chosen. It is set at the founding, or by the leader when the last member has restarted. |
+
+`ebb bootstrap` now needs the id on the command and all servers, or on none. A command with one address needs no id, so `ebb id` can always fetch it, and `ebb stop` has a way in.
+The caller enforces the rule. A receiver cannot refuse calls that state no id, since the ledger requires it while an upgrade's controllers and relays still run 0.3.
+The lab and the demo give their servers an id. `ebb up` does not, so that the addresses that it prints stay enough. Nor do the swarm and `lab/ledgerload`.
+
+## Costs in an import
+
+An import left the plans' costs behind, so `ebb value` had no net value afterwards. Adding them would count twice when an import is repeated. Taking the larger would drop a rescued folder's costs, whose records are added.
+So each account keeps its parts by the cluster that spent them, and takes the largest from each. Two copies of one single node are one origin, so only the costlier counts, and `ebb value` allows for the replies that the cost lacks.
+
+The rest of the saved state was read for more of the kind. A plan's first spelling, by which users are dealt, now comes with its account. Prices, cutoffs, cuts and the safe start's allowance are learned again.
+The time of the source's last prune comes with its estimates, and refuses pruned tokens. But `ebb value` does not repeat its note that the ledger was pruned.
 
 ## What went wrong on the way
 

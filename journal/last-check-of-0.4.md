@@ -24,7 +24,7 @@ The check left out p99, scale, Java, the proxy, the front, stores, TLS, power lo
 ## The guides
 
 Another model followed the guides from a fresh clone of 8003c35. Those for Go, Python and Java, and making and importing a cluster, worked. It could reach neither PyPI nor Maven Central, so it used `PYTHONPATH` and `clients/java/build`. CI installs the Python wheel with pip.
-It found [partial asyncio plans that were served](a-plan-takes-every-step.md#no-cancelling), which is fixed, and that an import leaves costs behind, which is not. On a machine with more work than cores, its one `ebb demo` had timeouts, half of them before any extra work.
+It found [partial asyncio plans that were served](a-plan-takes-every-step.md#no-cancelling), which is fixed, and that an import leaves costs behind, which [was fixed later](identity-by-construction.md#costs-in-an-import). On a machine with more work than cores, its one `ebb demo` had timeouts, half of them before any extra work.
 
 ## Real processes
 

@@ -12,7 +12,7 @@
 | One way to make a unary call, and one to read a database's position | 6,729 |
 | One way to close a file once, less [a fix](bugs/bug-tally-holds-pruned-room.md) | 6,723 |
 
-The margin is nine lines. In bytes the package is still 2% larger than in 0.3: 225,264 against 220,391, down from 229,377.
+The margin was nine lines. In bytes the package was still 2% larger than in 0.3: 225,264 against 220,391, down from 229,377.
 
 | Kept | Why |
 |---|---|
@@ -21,11 +21,21 @@ The margin is nine lines. In bytes the package is still 2% larger than in 0.3: 2
 | The marks of 0.3's single nodes | A damaged database cannot say how large its group is. |
 | Going back to the node that has sent the most | Otherwise a kill of the sender restarts a large copy from nothing. The package's tests did not reach this path in the run that measured coverage. |
 
-## Why the id is still optional
+## A second pass, which missed
 
-The plan was to require it of every server, and of every command with several addresses. That would break 0.3's deployment commands as typed, and make a bare `ebb stop` fail when it is needed.
-So a member goes by its folder. Any other process accepts only the one cluster that has had all its addresses, and otherwise asks for the id. A server with no id logs a warning, and the manual and the manifests always give it.
-The cost is that a process with no id follows another cluster that has taken all of its addresses.
+[Requiring the id](identity-by-construction.md#when-the-id-is-required) was expected to make more guesses needless. It did not, since a cluster with no id must still run as 0.3's manual shows.
+
+| Tests aside | Lines | Bytes | Lines of code | Bytes of code |
+|---|---|---|---|---|
+| 0.3 | 6,732 | 220,391 | 5,414 | 168,247 |
+| After the first pass | 6,723 | 225,264 | 5,366 | 171,081 |
+| With the required id | 6,745 | 226,275 | 5,385 | 172,016 |
+| Only the founder checks a founding, silence has one error code, and operators' calls share one entry | 6,731 | 225,673 | 5,367 | 171,270 |
+
+Code leaves out blank lines and lines of comment. **So the package is no smaller in any real sense: as long as in 0.3, and 2.4% larger in bytes.**
+Three files that 0.3 lacked, for copies that resume and for retirement, take 11.6 kB, which is twice the excess.
+
+Sending a change only to a known leader saved four lines, and was undone. With no leader it sends nothing, so the caller never hears why it would be refused.
 
 ## Checks at dba44628
 

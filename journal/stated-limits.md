@@ -11,4 +11,7 @@ The manual's limits on counts and sizes were matched with their constants, and t
 
 Each tests one component, and says nothing of a real fleet of that size.
 
-No test was found that reaches a port's 16,384 connections, a report's 100,000 rows, 128 sets of weights, or 4 GiB of log. Limits on time were not checked.
+Later tests reach a port's 16,384 connections, a report's 100,000 rows and 128 sets of weights. Limits on time were not checked.
+
+`go test ./internal/quorum -run '^$' -bench HeldLog -benchtime 1x` reaches the 4 GiB of log, on a real disk with the default retention. While a follower's disk hung, the leader held all of 3,840 MiB, and at most 4,111 of 4,608. The follower caught up after both.
+Its first version measured only at the end, and found 480 MiB: the leader lets go once the follower needs a copy anyway.
