@@ -50,3 +50,15 @@ On four cores of one AMD EPYC VM, with `EBB_TEST_SWEEPS=1`.
 | The testers' 33 cases on records and deployment, two cores each | 31 hold. Two cannot test, and [have replacements](tests-changed-for-0.4.md), which pass. A run before the last step found the bug above. |
 | `ebb demo` and the Go guide, as typed | Both run. The demo shared its cores, so its latency verdict was inconclusive. Its other five promises held. |
 | The Python guide | It runs, with the client on `PYTHONPATH`. Its `pip install` is untried, because the machine cannot reach PyPI for the build backend. |
+
+## Checks after the second pass
+
+On three busy cores, at a1c0ad17 or later.
+
+| Check | Result |
+|---|---|
+| `go test ./internal/quorum -run WithStrangers -stranger-seeds 600 -first-seed 92000` | 600 of 600. Their nodes get the id as they restart, so it can become required amid the faults. |
+| The 33 cases on records and deployment, one core each | 31 hold, and the same two cannot test. |
+| `go test ./cmd/ebb -run 'PilotsFlags\|StaleAddress\|MovesInto\|RollingUpgradeUnder\|Kubernetes\|EverySize'` | All pass. |
+| `-race -count 20 -run 'GivenItsID\|BeforeAndAfterAnImport'` | 20 of 20. A first try, beside the schedules, ran out of its 280 s with no failure. |
+| `ebb demo` | Five promises held, and latency was inconclusive. |
