@@ -47,6 +47,7 @@ One file for each design decision: the problem, what was tried, and what failed.
 - [Saying how many replicas are worth having](replica-advice.md)
 - [Plans whose outcomes have different units](worth-and-units.md)
 - [Filling a model server's batches](batching.md)
+- [Batches on real servers](batches-that-overrun.md)
 - [Cheaper extra calls](cheaper-calls.md)
 - [What each command costs, on large and bad input](cost-of-commands.md)
 - [A gate leaves Go's monitor thread asleep](the-monitor-thread.md)

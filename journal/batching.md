@@ -64,7 +64,7 @@ The cause is not known. The front ends' load from 128 KB calls is the first susp
 Two runs each of 10 timed hosts on four busy cores were too noisy to settle the lateness. Harvest was 0.549 and 0.096 as shipped, 0.544 and 0.345 with the relay on all its threads, and 0.416 and 0.587 with three tenths to spare in a batch.
 In the better run of each, 10%, 7% and 5% of `heavy` plans were late.
 The simulator gives the real harvest and lateness, but not the broken window, if a batch's answers wait 3 ms behind the next batch (`bench/patches/batch-answers-wait.patch`). The fit has no term for that.
-A quarter to spare in each batch then gains 0.02 on two seeds, but without that wait it loses up to 0.03 in the other shapes, so a tenth stays. Learning the wait is the better cure, and is not built.
+A quarter to spare in each batch then gains 0.02 on two seeds, but without that wait it loses up to 0.03 in the other shapes, so a tenth stays. [Learning the overrun](batches-that-overrun.md) was the better cure.
 
 **The recommender's Python server** gathers calls for 1 ms, with no limit on a batch. With `LAYERS=768,384` it was measured at about 2 ms for a batch and 2.7 ms for a call, and its largest batches had 4 to 6 calls.
 These are value a second, from `bench/batching/run EBB SLOTS --rate 500`.
@@ -131,7 +131,7 @@ Also keeping batches to two or three jobs gained nothing. Where the wait is shor
 | `pairs` | 3,414 | 2,866 | 3,063 | 3,474 |
 | `nowait` | 4,432 | 4,784 | 4,416 | 4,805 |
 
-**On a real server the gain is unproved.** `bench/patches/long-wait-model.patch` gives the Python server batches of 4 and a wait of 10 ms. These are value a second from `LAYERS=768,384 bench/batching/run EBB SLOTS --rate 500 --seed N`, run in turns on three cores of a busy machine.
+**On a real server the gain was unproved**, until [three more faults](batches-that-overrun.md#few-slots) were mended. `bench/patches/long-wait-model.patch` gives the Python server batches of 4 and a wait of 10 ms. These are value a second from `LAYERS=768,384 bench/batching/run EBB SLOTS --rate 500 --seed N`, run in turns on three cores of a busy machine.
 
 | Before, 4 slots | After, 4 | 8 | 16 |
 |---|---|---|---|
