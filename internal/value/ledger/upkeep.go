@@ -142,7 +142,8 @@ func (t *tallier) round(ctx context.Context, g grain, to uint64, now int64) (*ta
 	return own, err
 }
 
-// proposeFromView proposes the steps that are made from one snapshot, and returns their size.
+// proposeFromView proposes the steps that are made from one snapshot, and returns the size of the tallies among them.
+// An index's entries are written only once, so resting would save none.
 func (s service) proposeFromView(ctx context.Context, steps func(context.Context, pebble.Reader) ([][]byte, error)) (written uint64, err error) {
 	var proposals [][]byte
 	err = s.group.View(ctx, func(ctx context.Context, db pebble.Reader) (err error) {
@@ -157,7 +158,9 @@ func (s service) proposeFromView(ctx context.Context, steps func(context.Context
 
 func (s service) proposeSteps(ctx context.Context, proposals [][]byte) (written uint64, err error) {
 	for i := 0; i < len(proposals) && err == nil; i++ {
-		written, err = written+uint64(len(proposals[i])), s.proposeTallyStep(ctx, proposals[i])
+		if err = s.proposeTallyStep(ctx, proposals[i]); isTallyStep(proposals[i][proposalHead:]) {
+			written += uint64(len(proposals[i]))
+		}
 	}
 	return written, err
 }
