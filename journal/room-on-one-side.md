@@ -72,3 +72,9 @@ The other five cases cannot reach 1.3. `go run -C bench ./overlap` now gives the
 The plain comparison held the truth in under 1% of each case's trials.
 Only a model of the outcome gets under the bound. By arithmetic, a line through size has the width 1.21 and holds 95%, so it would pass the benchmark, whose outcomes are linear in size.
 If they follow size to the power 0.8, it holds 1%. I did not build it.
+
+## Tallies and intake afterwards
+
+On 100 million new records (`bench/tallies --seed 3`, two cores), all 103 estimates were within 1.1% of their margin of a scan's, and their ends within 1.5%.
+Thirteen reports took 0.37 to 0.88 s. Three of them took 0.48, 0.45 and 0.50 s, alternating with DuckDB's 3.6, 3.8 and 3.7.
+Intake was 260, 249, 217 and 178 thousand records a second, alternating with 0.3's 255, 250, 200 and 191 (`lab/ledgerload --rate 0 --batch 2000 --notices --for 15s`).
