@@ -57,6 +57,8 @@ One file for each design decision: the problem, what was tried, and what failed.
 - [Plans take turns to read a store](store-turns.md)
 - [More work from a store, and a p99 of 5 ms](store-margins.md)
 - [What breaks p99 beside a store](store-bursts.md)
+- [The bursts at the rig's store](a-store-with-one-thread.md)
+- [A store's window is kept full, and low bids do not queue](bidding-for-a-store.md)
 
 ## Leases and caps
 

@@ -46,3 +46,24 @@ These are simulated, on the shipped code. Entries are harvest and the worst wind
 | With 4 hosts | 0.196, 1.043 | 0.198, 1.032 |
 
 On Redis the dispatcher refuses 38% of orders, against 20%, so more requests make a round trip for nothing.
+
+## The shipped code on Redis
+
+At 3f0054db, on a fresh quiet VM: `go run -C bench ./stores --first-core 4 --cores 28 --seed 300 steady/{5,15,50}/ebb {neighbor,hot,cost}/5/ebb steady/5/31`.
+Entries are plans for 100 requests and the worst window's rise in p99. In brackets is the front end's longest stall. Seed 210 ran on the trial build of the chosen row. Every answer was right.
+
+| Case and share | Seed 300 | 301 | 302 | 303 | 210 |
+|---|---|---|---|---|---|
+| Steady, 5% | 25.9, +2.9% | 23.4, +4.1% | 25.5, +3.0% | 23.5, +2.7% | |
+| A fixed 30 | | | | | 29.8, +5.3% |
+| A fixed 31 | 30.6, +6.1% | 29.8, **+15%** (2 ms) | 30.8, +7.7% | 30.4, +9.7% | |
+| A fixed 32 | | | | | 31.3, **+13%** (3 ms) |
+| Neighbor, 5% | 7.6, +3.0% | 6.3, +4.2% | 6.7, +2.7% | 6.3, +2.8% | 6.5, +2.6% |
+| Hot shard, 5% | 4.2, +3.3% | 3.1, +3.8% | 3.6, +3.1% | 2.5, +3.8% | 3.5, +5.4% |
+| Doubled cost, 5% | 12.3, +3.2% | 11.4, +3.2% | 11.8, +4.3% | 11.5, +3.3% | 12.4, +3.8% |
+| Steady, 15% | 6.2, **+28%** (13 ms) | 4.8, +2.2% | 4.9, +0.6% | 5.2, **+12%** (15 ms) | 5.6, +3.4% |
+| Steady, 50% | 0, +6.9% | 0, +4.1% | 0, +7.2% | 0, +7.6% | 0, **+10.3%** (6 ms) |
+
+At 5% Ebb does 24.6. Seed by seed, that is 77% to 85% of what a fixed 31 does, which is itself not always safe. The old code did not run on these seeds.
+
+**The front end stalls more with Ebb, and why is not known.** Over both VMs it stalled for 10 ms or more in 7 of 50 runs with Ebb, and in none of 62 without. Both breaks at 15% had such a stall.
