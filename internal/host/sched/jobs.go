@@ -134,7 +134,7 @@ func (s *Scheduler) runJobs(now mono.Time, free int) {
 		if !s.pinned(j) {
 			free--
 		}
-		if patience := window(j.PatienceNs); !hasCore && !j.stuck && patience > 0 && s.ServesBaseline() && s.blockedFor(-free) > patience {
+		if patience := window(j.PatienceNs); !hasCore && !j.stuck && patience > 0 && s.ServesBaseline() && s.free() <= 0 && s.blockedFor(-free) > patience {
 			j.stuck = true
 			s.mention(j, &pb.FromGate{News: pb.JobNews_JOB_NEWS_STUCK})
 		}

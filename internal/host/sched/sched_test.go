@@ -206,6 +206,18 @@ func TestAJobThatBaselineKeepsWaitingIsReportedAndKeepsItsPlace(t *testing.T) {
 	h.expect("run 1")
 }
 
+func TestAJobThatOnlyWaitsForAnotherIsNotReported(t *testing.T) {
+	h := leased(t, Config{Cores: 1})
+	h.serve(3*ms, 3*ms)
+	h.start(1, h.part(1, ms, 50*ms))
+	p := h.part(1, 3*ms, 50*ms)
+	p.PatienceNs = int64(2 * ms)
+	h.send(2, p)
+	h.expect()
+	h.arrive()
+	h.expect("pause 1", "stuck 2")
+}
+
 func TestASlowHostLearnsToRefuseAndThenTriesAgain(t *testing.T) {
 	h := leased(t, Config{Cores: 1})
 	h.start(1, h.part(1, 5*ms, 100*ms))
