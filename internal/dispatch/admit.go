@@ -11,8 +11,8 @@ import (
 // admit decides on a whole plan. Every stage must have a host. A shard's stage has
 // nowhere else to go, and would otherwise fail only after the stages before it had been
 // paid for. So a plan with one is admitted only if its value, times its chance of getting
-// through the work booked there, is worth its price and what
-// the request would get otherwise.
+// through the work booked there, is worth what the request would get otherwise,
+// and its price or the work that it would displace.
 func (c *Cell) admit(o *order) pb.Verdict {
 	o.stages = make([]stage, len(o.Stages))
 	var total, fixed, divided time.Duration
@@ -73,7 +73,7 @@ func (c *Cell) admit(o *order) pb.Verdict {
 	if o.switchAt != Never {
 		gain += (1 - o.bet.chance) * o.Second * secondOdds
 	}
-	if o.bet.chance < leastChance || gain < o.Charge*chargeShare {
+	if o.bet.chance < leastChance || gain < max(o.Charge*chargeShare, c.displaced(o)) {
 		return pb.Verdict_VERDICT_BUSY
 	}
 	return pb.Verdict_VERDICT_ADMITTED

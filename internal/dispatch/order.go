@@ -85,6 +85,12 @@ func (c *Cell) take(client *Client, id uint64, m *pb.Order) {
 	if c.charge(client, weight) && fits && sound(m) && timely && len(c.orders) < MaxOrders && len(client.orders) < MaxClientOrders {
 		verdict = c.admit(o)
 	}
+	if verdict == pb.Verdict_VERDICT_ADMITTED || verdict == pb.Verdict_VERDICT_BUSY {
+		c.noteAsked(o)
+	}
+	if verdict == pb.Verdict_VERDICT_BUSY {
+		c.noteLost(o)
+	}
 	if verdict == pb.Verdict_VERDICT_ADMITTED && !m.AskOnly {
 		verdict = c.permit(o)
 	}
@@ -136,7 +142,7 @@ func (c *Cell) wake(o *order) {
 // rest leaves a finished order alone until it is forgotten, or has another part.
 func (c *Cell) rest(o *order) {
 	const every = mono.Time(forgetEvery)
-	o.wakeAt = (o.cutoff + every - 1) / every * every
+	o.wakeAt = min((o.cutoff+every-1)/every*every, c.now.Add(maxWindow))
 	heap.Fix(&c.orders, o.index)
 }
 
@@ -193,6 +199,9 @@ func (c *Cell) lose(o *order) {
 
 func (c *Cell) dismiss(o *order, verdict pb.Verdict) {
 	if !o.over {
+		if verdict != pb.Verdict_VERDICT_NO_HOST && verdict != pb.Verdict_VERDICT_CAPPED && !o.capped() {
+			c.noteLost(o)
+		}
 		c.tell(o.client, &pb.ToClient{Id: o.id, Verdict: verdict, Capped: o.capped()})
 		c.end(o)
 	}

@@ -28,6 +28,8 @@ type site struct {
 	// booked holds the admitted orders with work still to do here, if the site is a shard.
 	booked []*booking
 	cullAt mono.Time
+	// congestion has an entry for each service.
+	congestion map[*harm]*congestion
 }
 
 // booking is what an order has yet to run on a shard.

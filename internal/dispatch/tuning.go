@@ -101,6 +101,18 @@ const (
 	lean, usualGain = 0.35, 1.0 / 32
 )
 
+// Congestion.
+const (
+	// Losses are remembered for congestionMemory, as a share of congestionPrior more orders than there were.
+	congestionMemory, congestionPrior = 2 * time.Second, 10
+	// Their worth rests on the last worthOrders. No logarithm counts as over wildWorth from the mean.
+	worthOrders, wildWorth = 32, 2
+	// At a site that loses fullLoss of its orders, more work only takes the place of other work.
+	fullLoss = 0.33
+	// A plan pays for displacedElsewhere of its cost, since it may fail first. A shard loses most orders to baseline's bursts, and not to other plans.
+	displacedElsewhere, displacedOnShards = 0.85, 0.25
+)
+
 // Binding.
 const (
 	// A job is sent to arrive feedAhead before its core is free. That covers a late timer.
