@@ -15,4 +15,16 @@ So turning fair costs one look-up. Turning unfair drops the trusted sums, which 
 
 That is done at every change while they span up to 1,024 blocks of IDs. Beyond that it waits, as the whole hour did, until blocks with a wrong verdict hold a thousandth of the requests. Turning fair no longer waits at all.
 
+The first 250 blocks of that ledger were replayed once in each build, with a round of hourly tallies after every 25, on one core.
+
+| Ten rounds | Before | After |
+|---|---|---|
+| Most rows read in one | 13.9 million, which was the whole hour so far | 1.7 million |
+| Time of each | 1.2 to 2.3 s, but twice 9.7 and 11.0 | 1.8 to 4.4 s |
+| Added to the log by each | 1 MiB | 11 to 79 MiB |
+
+So an outage now costs disk and log, twice over while there are five-minute tallies. An entry goes once its outcomes are redeemed or pruned.
+Those bytes at first lengthened the leader's rest, which would have left reports 20 s of records to read.
+
 A tally says which filed outcomes it needs. If one is missing, or a guess from before this change is wrong, the hour is made again, from [the index of seconds](index-of-seconds.md) if that has it.
+That is what the report above did on the old folder, in 12 s.
