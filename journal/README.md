@@ -25,6 +25,7 @@ One file for each design decision: the problem, what was tried, and what failed.
 - [Who gets a shard, and what else was tried for harvest](bidding-for-a-shard.md)
 - [A request whose shard is busy gets a second choice](book-then-choose.md)
 - [A lead that did not repeat: a stall makes a pool look kept](stall-makes-pool-look-kept.md)
+- [Pricing the work that a plan displaces](congestion-prices.md)
 - [Why harvest stops near 0.62 at peak](what-limits-harvest.md)
 - [A size limit did not bound the configuration's cost](yaml-nesting.md)
 

@@ -89,7 +89,7 @@ A cell's trouble now counts for nothing on hosts that are over 70% busy. None of
 
 Teaching cells the noise of busy hosts would also spare the probes, of about 2 s each. It would make them slower to see real harm, and was not tried.
 
-`full-size-day --hosts 300` still shows another long cut. In one of its three pairs at 9a7a0df, a squeezed host eased in two probes running, and zone c was held back from 29 s to the end. No pair had that at c1910e6, and harvest with latency ignored is 0.533 against 0.605. Whether the plans were to blame was not traced.
+`full-size-day --hosts 300` still shows another long cut. In one of its three pairs at 9a7a0df, a squeezed host eased in two probes running, and zone c was held back from 29 s to the end. No pair had that at c1910e6, and harvest with latency ignored is 0.533 against 0.605. The cut was the cell's own (`formed:0@c` in the report's `guards`): at 300 hosts, each zone was one cell. It followed probes from 18 to 22 s and from 25 to 29 s. Whether the plans were to blame was not traced.
 
 ## Real starts
 
