@@ -112,7 +112,7 @@ Four rounds of prices and chances did no better than two. We did not shrink unme
 
 ### Results
 
-`BenchmarkAdvice` met the aim in 22 of 24 cases. The dispatcher then gained [congestion prices](congestion-prices.md), which the replay leaves out, and **it now meets it in 18**. A later change to batching was not measured.
+`BenchmarkAdvice` met the aim in 22 of 24 cases. The dispatcher then gained congestion prices, which the replay leaves out, and **it now meets it in 18**. A later change to batching was not measured.
 
 | Fleet | Before congestion prices, at 0 to 4 replicas | With them |
 |---|---|---|
