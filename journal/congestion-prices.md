@@ -66,7 +66,8 @@ Seventeen falls and faults from `bench/scenarios` hold. So do 300 new random sch
 Ten of the twelve kept schedules hold. `random-9400249` [times out as before](timeouts-on-an-overloaded-shard.md).
 
 **`random-14050071` fails again**, with 7 slow requests of 585 in the run's last tenth of a second, against 5 just before this change. None of them had a plan, and no extra work had run for 8 s.
-The simulator draws baseline's network delays from each node's one stream, so they differ between a pair's halves. That is the likely cause. Drawing them by request would test it, and was not done.
+The simulator draws baseline's network delays from each node's one stream, so they differ between a pair's halves. **That was a wrong guess.** With `bench/patches/draws-by-call.patch`, the schedule passes when pairs are added one by one, but nine pairs still break it, by 6 of 585. The patch was not shipped.
+In that last tenth of a second, which follows the healing of a cut of all clients, the median request is 1.7 to 2.5 ms slower than in the control, against 0 in the seconds before. So the clients' own messages at the heal are the next suspect.
 
 ## What failed
 

@@ -94,3 +94,13 @@ The code of 9a7a0df. [The shorter cutoff](a-window-that-spans-a-fall.md) costs u
 Single pairs of `big-hosts`, of `full-size-day` at 3,000 hosts, and of `steady` and `deep-rich` with `--hosts 3000 --form-cells --duration 50` were stopped after 28 to 55 minutes of CPU each. So this code has no score for them.
 
 At 4ead99a, one pair of `big-hosts` kept every promise, with a harvest of 0.751 against a target of 0.85. Three pairs of `full-size-day --hosts 300` still broke the window of the zone's crash (1.44%), and gave 0.496, 0.591 and 0.606 with latency ignored.
+
+## At 3,000 hosts
+
+The command is `ebb lab sim NAME --hosts 3000 --pairs N --no-more-pairs`. Three pairs of `ordinary-day` took four hours of CPU.
+
+| Scenario | Code | Pairs | Verdict | Worst window | Harvest | Notes |
+|---|---|---|---|---|---|---|
+| `ordinary-day` | 491f93ee | 3 | pass | 1.014, in zone a | 0.623 | Both checks are met. |
+| The same with its events deleted | 491f93ee | 1 | pass | 1.010 | 0.651 | So the day keeps 0.957. |
+| `wide-store` | 491f93ee | 3 | pass | 1.021 | 0.353 | It has 0.467 at 25 hosts. The loss was not traced. |
