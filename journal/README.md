@@ -47,6 +47,7 @@ One file for each design decision: the problem, what was tried, and what failed.
 - [Saying how many replicas are worth having](replica-advice.md)
 - [Plans whose outcomes have different units](worth-and-units.md)
 - [Filling a model server's batches](batching.md)
+- [Batches on real servers](batches-that-overrun.md)
 - [Cheaper extra calls](cheaper-calls.md)
 - [What each command costs, on large and bad input](cost-of-commands.md)
 - [A gate leaves Go's monitor thread asleep](the-monitor-thread.md)
@@ -56,6 +57,8 @@ One file for each design decision: the problem, what was tried, and what failed.
 - [Plans take turns to read a store](store-turns.md)
 - [More work from a store, and a p99 of 5 ms](store-margins.md)
 - [What breaks p99 beside a store](store-bursts.md)
+- [The bursts at the rig's store](a-store-with-one-thread.md)
+- [A store's window is kept full, and low bids do not queue](bidding-for-a-store.md)
 
 ## Leases and caps
 
