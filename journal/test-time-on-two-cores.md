@@ -128,3 +128,31 @@ That left 26.5 MB. Compiling Ebb's packages went from 184 to 154 CPU seconds; th
 ### The test that failed
 
 `TestAClientWithNoDispatcherIsExplained` found that `ebb status` was silent while `ebb explain` blamed the dispatcher. The note needed 1% of all requests, and a plan that cannot run may stay under that. It now needs 1% of the requests that chose a plan. The test is unchanged.
+
+## Version 0.4, third attempt: over 5 minutes again
+
+With more code and tests, a cold run took 333 s on a quiet machine. These are all the later runs, one each, on a busy machine. All passed.
+
+| Build | The VM's load at the start and the end | Wall time | CPU time | Sum of the packages' test times |
+|---|---|---|---|---|
+| 491f93e, with each step timed | 17, 29 | 344 s | 636 s | 191 s |
+| 4ca1fa0, with 15 more tests behind `Sweep`, and one seed for the leader's tests and the tallies' | 106, 31 | 330 s | 615 s | 161 s |
+| The same without Pebble's C zstd, as an experiment | 30, 28 | 322 s | 590 s | 172 s |
+
+| Step, at 491f93e | CPU time |
+|---|---|
+| Running the tests | 154 s |
+| Compiling Ebb's packages, and again with their tests | 54 s and 95 s |
+| Compiling libraries, of which go-redis is 20 s, Pebble 17 s and parquet-go 15 s | 112 s |
+| Linking 88 programs | 77 s |
+| Compiling the standard library | 44 s |
+| Vet | 42 s |
+| The rest, which includes the C compiler and the `go` command | 58 s |
+
+**Building takes about 480 CPU seconds, or 240 s on two cores before any test runs.** No cheap cause was left:
+
+- A `replace` line put about 35 lines of Go in place of the C zstd, which Ebb's tables never use. I expected to save 50 CPU seconds, and one noisy pair showed 25. It was rejected, because `go install ...@main` refuses a module with that line.
+- gRPC is linked into 67 of the 88 programs. Its stubs share a public package with the messages.
+- Generic code is 10.8 of 26.7 MB, but no one type or function has over 0.7 MB. Pebble's trees and maps together put about 2 MB into 18 packages.
+- Only four packages are compiled again for another's tests, which costs 1 s.
+- Profiles of six slow test programs were flat. In `cmd/ebb`, writing each ledger's 64 MiB of ballast took a sixth of the test process's CPU.
