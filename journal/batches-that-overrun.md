@@ -74,10 +74,10 @@ Each is one run of `real-models` from 20 to 38 s, in this order but for the firs
 
 ## What failed
 
-- **Sending a batch only when the last is answered** is as good on this rig, where the proxy and the model share a core. But a server that does not wait then runs the first call alone. With lag it lost 0.04 in the shape 8, 8, 0, and without lag more.
+- **Sending a batch only when the last is answered** is as good on this rig, where the proxy and the model share a core. But a server that does not wait then runs the first call alone. With lag it lost 0.03 in the shape 8, 8, 0, and without lag more.
 - **Choosing each batch for the most value a millisecond**, or holding an idle worker for a second call, gained nothing. The queue seldom has more than three jobs.
 - **Overbooking by 1.5** lost 0.04 with lag and a fixed margin.
-- **A fixed margin and a fixed early close** cost up to 0.03 without lag, so both are learned.
+- **Closing every batch 3 ms early**, tried along with other switches, cost up to 0.03 without lag. So that time is learned.
 - **A slower average of a host's pace** lost 0.04 in the shape 2, 15, 2. Letting an unused host's pace fall changed nothing.
 - **The proxy's 1.1 ms of CPU for a call** has no hot spot. System calls are 37%, and gRPC's buffers and windows did not change it measurably.
 
