@@ -72,6 +72,24 @@ Each is one run of `real-models` from 20 to 38 s, in this order but for the firs
 
 **The pair that harvested 0.23 was probably throttled.** Five runs before these each lost 17 to 57 s to the hypervisor. Four harvested 0.09 to 0.25, under the old rules and the new, with 22 to 32% of requests `throttled`. The fifth was not throttled, and had 0.520.
 
+### Three whole pairs
+
+`ebb lab run real-models` ran once at 8701cc80, a pair at a time, on another quiet VM. A warm-up pair of `steady` came first. It lost 40 s to the hypervisor and broke the latency limit.
+
+| | Before, at 5732fd21 | After |
+|---|---|---|
+| Harvest | 0.234, 0.524, 0.551 | 0.515, 0.541, 0.547: **0.535, under the target of 0.55** |
+| p99, whole and worst window | 1.02, 1.09 | 0.998, 1.057. The first two pairs alone were inconclusive, at 1.101. |
+| Median | 1.37 | 1.30 |
+| Wasted CPU | 29% | 25% |
+| Replica cores delivered, of 4.55 | 2.49 | 3.24, and 0.20 wasted |
+
+Every promise that was exercised held. Of `heavy` attempts, 6% were late and 13% refused. The simulator gives 0.602.
+
+**So whole pairs show no clear gain in harvest over the two good earlier ones.** The builds did not alternate, and [a shorter cutoff](a-window-that-spans-a-fall.md), which costs up to 0.03, came between them.
+Why these are 0.05 under the short runs is not known. Those had no reclaim, a fixed 3 ms for rule 2, and none of the changes to other packages since 491f93ee.
+The best lead is the row with 0.605: send on the answer, where the server gathers calls and shares the proxy's core.
+
 ## What failed
 
 - **Sending a batch only when the last is answered** is as good on this rig, where the proxy and the model share a core. But a server that does not wait then runs the first call alone. With lag it lost 0.03 in the shape 8, 8, 0, and without lag more.
@@ -98,6 +116,9 @@ Each row ran on three sets of cores at once, each of which took the settings in 
 | Before | 234, 254, 204 | 227, 245, 248 | 221, 229, 221 |
 | The first two fixes | 258, 234, 236 | 227, 220, 253 | 224, 208, 247 |
 | All three, and rule 1 | 262, 254, 240 | 251, 260, 255 | 272, 247, 236 |
+| As shipped, on another VM with new seeds | 287, 284, 304 | 317, 282, 298 | 274, 302, 282 |
+| The same, without the patch | 300, 285, 310 | 311, 295, 290 | 283, 305, 302 |
 
+As shipped, every setting's mean is within 5% of the best, and all 18 runs found one worker.
 One run with 4 slots in the second row still ended with a worker for each slot. Its use was 92% and it had a price, so it seems never to have seen batches. That cost no value.
 In the simulator, three slots for batches of two now lose 8% of the best harvest: 0.661, 0.630, 0.676 and 0.683 with 2, 3, 4 and 8 slots.
