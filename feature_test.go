@@ -9,10 +9,12 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb"
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/value/token"
 )
 
 func TestAClusterLearnsWhichRequestsAPlanHelps(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	c := &cluster{t: t, server: startServer(t, clusterConfig)}
 	c.startGate("model", func(context.Context) error { return nil })

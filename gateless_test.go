@@ -169,6 +169,7 @@ func TestAPlanWithNoGateAtAll(t *testing.T) {
 }
 
 func TestAStageFansOutToAllShardsOrNone(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	f := startFrontEnd(t, "pools: {index: {kind: opportunistic, sharded: true}}\nplans: {deep: {stages: [{pool: index, cost: 3ms, fan_out: all}], mode: live}}",
 		ebb.Request{Shards: []string{"c", "a", "b"}}, func(ctx context.Context) (string, error) {

@@ -188,6 +188,7 @@ func TestAReplicaThatReadsNothingCostsNoRequestAndNoMemory(t *testing.T) {
 }
 
 func TestAServerRestartsUnderAllItsClientsInBoundedMemory(t *testing.T) {
+	slowtest.Sweep(t)
 	if ranAlone(t) {
 		return
 	}

@@ -8,12 +8,14 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/gate"
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/client/choose"
 	"github.com/lanternfeed/ebb/internal/control/meter"
 	"github.com/lanternfeed/ebb/internal/control/peer"
 )
 
 func TestAGateAnnouncesAChangeOfItsCores(t *testing.T) {
+	slowtest.Sweep(t)
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
 	c, _ := startCluster(t)
 	relays := []string{c.server.RelayAddr()}

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc/connectivity"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/ops/trialca"
 	"github.com/lanternfeed/ebb/internal/ops/trialca/catest"
 	"github.com/lanternfeed/ebb/transport"
@@ -142,6 +143,7 @@ func TestHTTPPortsRefuseAReboundHostAndLongHeaders(t *testing.T) {
 }
 
 func TestAConnectionEndsWithItsPeersCertificateUnlessItCarriesBaseline(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	ca := must(trialca.Open(t.TempDir()))
 	issue := func(name string, life time.Duration) transport.Config {

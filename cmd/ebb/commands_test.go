@@ -19,6 +19,7 @@ import (
 )
 
 func TestConfigurationHistoryAndRollback(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	// As a Windows editor saves it, with names in another script.
 	first := "\uFEFF" + strings.NewReplacer("\n", "\r\n", "better", "重い", "model", "модель").Replace(modelConfig)
@@ -51,6 +52,7 @@ func TestConfigurationHistoryAndRollback(t *testing.T) {
 }
 
 func TestADryRunReadsAMergeAsApplyDoes(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	const start = "pools: {a: {kind: reserved}}\nplans:\n  x: {uses: &usual {a: 1ms}}\n"
 	pilot := startPilot(t, writeFile(t, "ebb.yaml", start+"  y: {uses: *usual}\n"), transport.Config{})

@@ -243,6 +243,7 @@ func TestThePromisesHoldThroughAFront(t *testing.T) {
 }
 
 func TestAFrontWithCertificatesStillServesLoopbackInPlainText(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	issue, wire := catest.New(t), modelWires["http"]
 	at := startPilot(t, writeFile(t, "ebb.yaml", modelConfig), issue(transport.Server))

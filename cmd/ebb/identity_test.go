@@ -336,6 +336,7 @@ func TestAClusterThatWasGivenItsIDRequiresItOfServersAndOfCommandsWithSeveralAdd
 }
 
 func TestOutcomesThatArePostedToAnotherClusterAreToBeSentAgain(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	config := writeFile(t, "ebb.yaml", modelConfig)
 	own, other := startPilot(t, config, transport.Config{}), startPilot(t, config, transport.Config{})

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/ops/server"
 	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
 	"github.com/lanternfeed/ebb/internal/value/token"
@@ -112,6 +113,7 @@ func TestRestoreSaysThatItNeedsAFile(t *testing.T) {
 }
 
 func TestValueWithholdsWhatOnlyClicksCannotShow(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	s := must(server.Start(server.Config{Controller: true, Ledger: true, Bootstrap: true, DataDir: t.TempDir(), Logger: quiet}))
 	defer s.Close()

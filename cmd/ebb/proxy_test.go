@@ -83,6 +83,7 @@ func TestProxyHoldsSlotsUntilTheBackendAnswers(t *testing.T) {
 }
 
 func TestAStopHoldsBackAProxysWarmUp(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	warmed, warm := context.WithCancel(t.Context())
 	defer warm()
@@ -128,6 +129,7 @@ func TestAStopWaitsForAProxysWarmUpCall(t *testing.T) {
 }
 
 func TestProxyInFrontOfGRPCUnderTLS(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	// The health service stands in for a model too: the proxy reads no payload.
 	model, marked := health.NewServer(), new(atomic.Int64)

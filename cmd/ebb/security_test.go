@@ -24,6 +24,7 @@ import (
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/lanternfeed/ebb"
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/ops/trialca/catest"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 	"github.com/lanternfeed/ebb/transport"
@@ -81,6 +82,7 @@ func callOnce(ctx context.Context, as transport.Config, addr, method string, mes
 }
 
 func TestWrongCallersChangeNothing(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	issue, foreign := catest.New(t), catest.New(t)
 	viewer := issue(transport.Viewer)

@@ -4,9 +4,12 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 )
 
 func TestLabSim(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	file := writeFile(t, "short.yaml", "schema: 1\nname: short\nstory: No faults.\nseed: 1\nduration_s: 8\nwarmup_s: 4\n")
 	out := filepath.Join(t.TempDir(), "out")

@@ -103,6 +103,7 @@ func TestAGateThatNoDispatcherReachesIsExplained(t *testing.T) {
 }
 
 func TestAClientWithNoDispatcherIsExplained(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	pilot := startPilot(t, writeFile(t, "ebb.yaml", modelConfig), transport.Config{})
 	startReplica(t, transport.Config{}, pilot.Relay)

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/control/directory"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -223,6 +224,7 @@ func TestClientsAreSentElsewhereBeforeTheLeaseEnds(t *testing.T) {
 }
 
 func TestAFloodIsHeldWithinTheLimitWhateverFieldCarriesIt(t *testing.T) {
+	slowtest.Sweep(t)
 	for name, fill := range map[string]func(*pb.Order, *pb.Part, string){
 		"a call":  func(_ *pb.Order, p *pb.Part, s string) { p.Steps[0].Call = []byte(s) },
 		"a plan":  func(o *pb.Order, _ *pb.Part, s string) { o.Plan = s },

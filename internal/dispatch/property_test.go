@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/control/directory"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -164,6 +165,7 @@ func (s *storm) checkAnswers() (answered int) {
 // Whatever clients and gates send, in whatever order: no panic and no spinning, a job goes only
 // to its own pool and shard and within its cutoff, a part gets its own answers once, and nothing is left.
 func TestAnyFramesInAnyOrder(t *testing.T) {
+	slowtest.Sweep(t)
 	const seeds = 300
 	answered := 0
 	for seed := range uint64(seeds) {

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/anypb"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/wire/lanewire"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -21,6 +22,7 @@ func encode(t *testing.T, m proto.Message) []byte {
 }
 
 func TestAChainsCallsAndRepliesAreLimitedApart(t *testing.T) {
+	slowtest.Sweep(t)
 	half := make([]byte, lanewire.MaxFrame/2+64<<10)
 	large := string(encode(t, &pb.LaneReply{Payload: encode(t, &anypb.Any{TypeUrl: "small", Value: half})}))
 	for name, c := range map[string]struct {

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/ops/trialca/catest"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 	"github.com/lanternfeed/ebb/transport"
@@ -24,6 +25,7 @@ func wantError(t *testing.T, err error, part string) {
 }
 
 func TestBootstrapInParallelCreatesOneGroup(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	c := newCluster(t, 3)
 	start(c.hosts...)
@@ -45,6 +47,7 @@ func TestBootstrapInParallelCreatesOneGroup(t *testing.T) {
 }
 
 func TestBootstrapBesideWipedNodesCreatesNothing(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	c := startCluster(t, 3)
 	c.write(10)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/quorum/raftlog"
 	"github.com/lanternfeed/ebb/internal/quorum/store"
 )
@@ -103,6 +104,7 @@ func TestACopyOfTheFolderIsAnotherFolder(t *testing.T) {
 }
 
 func TestRunningNodesDoNotGoOnFromCopiesOfTheirFolders(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	test := func(size, writesSince int, note string) func(*testing.T) {
 		return func(t *testing.T) {

@@ -98,6 +98,7 @@ func TestDiskRecoversWhileAPeerIsDead(t *testing.T) {
 // Pebble ends the process on some errors and panics on others. This fails each of
 // the first writes in turn, which covers opening, flushes, compactions and the manifest.
 func TestDiskFailsAtEveryWrite(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	c := startCluster(t, 1, func(cfg *Config) { cfg.RetainBytes, cfg.tick = 1<<10, 100*time.Microsecond })
 	h, rng := c.hosts[0], rand.New(rand.NewPCG(2, 2))
@@ -121,6 +122,7 @@ func TestDiskFailsAtEveryWrite(t *testing.T) {
 }
 
 func TestLeaderWithAStalledDiskHandsOver(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	c := startCluster(t, 3)
 	stalled := c.leader()
@@ -267,6 +269,7 @@ func (s *schedule) loseAnother(first *host) {
 }
 
 func TestRandomFaultsUnderLoad(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	runSchedules(t, *seeds, false)
 }

@@ -221,6 +221,7 @@ func TestOverrideAndRebuildKeepTheIDAndRaiseTheGeneration(t *testing.T) {
 }
 
 func TestAMajorityThatWasOnlyCutOffGivesWayToARebuild(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	givesWayToARebuild(t, 0)
 }

@@ -134,6 +134,7 @@ func TestOpenGivesUpOnDamageOnlyIfNobodyCanMendIt(t *testing.T) {
 }
 
 func TestADamagedNodeIsMendedByPeersThatHaveFlushedLess(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	c, h, table := stoppedWithTable(t, new(lines))
 	powerOff(nil, 0, c.hosts...)
@@ -254,6 +255,7 @@ func (d overflowingDisk) Create(name string, category vfs.DiskWriteCategory) (vf
 }
 
 func TestANodeWhoseDiskIsFullOfWhatTheGroupHasShedRejoins(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	c := startCluster(t, 3)
 	c.write(5)

@@ -4,6 +4,8 @@ import (
 	"context"
 	"strings"
 	"testing"
+
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 )
 
 // refusedAsThin repeats a change until it is refused for the copies that it would leave. A busy machine can cause other refusals.
@@ -19,6 +21,7 @@ func (c *cluster) refusedAsThin(oldAddr, newAddr string) {
 }
 
 func TestNoRunOfChangesLeavesWritesOnTooFewDisks(t *testing.T) {
+	slowtest.Sweep(t)
 	const x, y = "127.0.0.1:1", "127.0.0.1:2" // Nothing runs there.
 	test := func(size int, changes func(c *cluster, b, d string)) func(*testing.T) {
 		return func(t *testing.T) {
@@ -38,6 +41,7 @@ func TestNoRunOfChangesLeavesWritesOnTooFewDisks(t *testing.T) {
 }
 
 func TestAWipedNodeWaitsForItsSeatWhileAnotherIsVacant(t *testing.T) {
+	slowtest.Sweep(t)
 	c := startCluster(t, 5)
 	gone, wiped := c.hosts[0], c.hosts[1]
 	fresh := c.addHost()
@@ -58,6 +62,7 @@ func TestAWipedNodeWaitsForItsSeatWhileAnotherIsVacant(t *testing.T) {
 
 // The old node may be wiped as soon as the command returns.
 func TestReplaceWaitsUntilTheRemainingVotersHoldEverything(t *testing.T) {
+	slowtest.Sweep(t)
 	c := startCluster(t, 3)
 	followers := c.except(c.leader())
 	old, slow := followers[0], followers[1]

@@ -77,6 +77,7 @@ func TestStoppedCLosesEverythingWithoutTheFloor(t *testing.T) {
 
 // Hearing from A is not enough: B must also refuse C its vote if A then dies again.
 func TestFloorOutlivesTheNodeThatSetIt(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	c := startCluster(t, 3)
 	a, b, stopped := stopC(c, false, false)
@@ -145,6 +146,7 @@ func TestDiskFromBeforeARejoin(t *testing.T) {
 }
 
 func TestOneDeadAndOneRestarted(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	stumble := func(t *testing.T, size int) (*cluster, *host) {
 		c := startCluster(t, size)

@@ -75,6 +75,7 @@ func TestADiskOfALostHistoryIsNotAdmitted(t *testing.T) {
 }
 
 func TestANodeThatIsCutOffIsNoFollower(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	c := startCluster(t, 3)
 	h := c.except(c.leader())[0]

@@ -13,6 +13,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/lab/raw"
 	"github.com/lanternfeed/ebb/lab/report"
 	"github.com/lanternfeed/ebb/lab/scenario"
@@ -137,6 +138,7 @@ func TestShedAndRecovery(t *testing.T) {
 }
 
 func TestDirMergesMachinesAndWritesTheContract(t *testing.T) {
+	slowtest.Sweep(t)
 	y, out := newToy(t, story, 25, 0, raw.Burn), t.TempDir()
 	for machine := range 2 {
 		share := y.clone()

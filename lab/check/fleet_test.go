@@ -55,6 +55,7 @@ func (y *toy) slowSmallZone(from, to float64, nth int) *toy {
 }
 
 func TestHarmInOneZone(t *testing.T) {
+	slowtest.Sweep(t)
 	const eachZone = "latency_slices: [each_zone]"
 	if r := judge(t, newZoned(t, eachZone)); r.Verdict != report.Pass || r.Latency.BrokenS != 0 {
 		t.Fatalf("a sound system: %v", r.Evidence)
@@ -72,6 +73,7 @@ func TestHarmInOneZone(t *testing.T) {
 // The small zone has about 110 requests in the second after the event, over three pairs. Nine
 // slow ones would break that window, and are within chance once it has been widened.
 func TestThinWindowsAreWidened(t *testing.T) {
+	slowtest.Sweep(t)
 	var toys []*toy
 	for pair := range 3 {
 		y := newToy(t, zoned+"expect: {latency_slices: [each_zone]}", 50, pair, raw.Simulated)
@@ -155,6 +157,7 @@ func values(r *report.Report) (all []report.Number) {
 }
 
 func TestBrokenSeconds(t *testing.T) {
+	slowtest.Sweep(t)
 	y := newZoned(t, `harvest_min: 0.1, checks: [
   {metric: broken_s, window_s: [0, 20], max: 6}, {metric: broken_s, window_s: [8, 20], max: 6},
   {metric: broken_s, window_s: [0, 20], zone: small, max: 6}, {metric: harvest, window_s: [2, 20], max: 0}]`)
@@ -225,6 +228,7 @@ func TestHarvestByZone(t *testing.T) {
 }
 
 func TestARequestBelongsToTheHostsThatItsBaselineUsed(t *testing.T) {
+	slowtest.Sweep(t)
 	const attempts = "expect: {checks: [{metric: attempts, window_s: [0, 20], group: pair, min: 0}, {metric: attempts, window_s: [0, 20], zone: large, min: 0}]}"
 	share := func(y *toy) float64 { v := values(judge(t, y)); return float64(v[0] / v[1]) }
 	// The large zone has two shards of two hosts.
@@ -246,6 +250,7 @@ func TestARequestBelongsToTheHostsThatItsBaselineUsed(t *testing.T) {
 }
 
 func TestCallsToEachShardAreNotCopies(t *testing.T) {
+	slowtest.Sweep(t)
 	y := newToy(t, strings.Replace(zoned, "shards: 2", "shards: 2, fan_out: all", 1), 50, 0, raw.Simulated)
 	for _, w := range y.works {
 		for _, hosts := range y.fleet.Zones[0].Shards {

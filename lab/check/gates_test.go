@@ -137,6 +137,7 @@ func TestGateTwoSeesSlowFallbacks(t *testing.T) {
 }
 
 func TestWhatTheGatesAllow(t *testing.T) {
+	slowtest.Sweep(t)
 	sound := newToy(t, story, 25, 0, raw.Simulated)
 	for name, edit := range map[string]func(y *toy){
 		"a failure that the control has too": func(y *toy) { y.control[3].Status, y.treated[99].Status = "down", "down" },
@@ -215,6 +216,7 @@ func TestOnlyALedgerOutOfReachExcusesLateRecords(t *testing.T) {
 }
 
 func TestWhatAKilledClientHadInHandIsCountedApart(t *testing.T) {
+	slowtest.Sweep(t)
 	sound := newToy(t, strings.Split(story, "events:")[0]+"events: [{at_s: 5, kind: crash, target: [clients], for_s: 1}]", 25, 0, raw.Simulated)
 	at := func(t time.Duration) int {
 		return slices.IndexFunc(sound.treated, func(r raw.Request) bool { return r.Scheduled >= t })
@@ -409,6 +411,7 @@ func TestMorePairsSettleACloseCall(t *testing.T) {
 }
 
 func TestAnUnfitRigIsInconclusive(t *testing.T) {
+	slowtest.Sweep(t)
 	sound := newToy(t, story, 25, 0, raw.Simulated)
 	null := func(y *toy) { y.run.Null, y.treated, y.works = true, slices.Clone(y.control), nil }
 	scaled := func(y *toy, by float64) {

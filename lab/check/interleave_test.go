@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/lab/raw"
 	"github.com/lanternfeed/ebb/lab/report"
 	"github.com/lanternfeed/ebb/lab/scenario"
@@ -76,6 +77,7 @@ func interleavedPair(y *toy) raw.Pair {
 }
 
 func TestAnInterleavedPairIsJudgedOnAgainstOff(t *testing.T) {
+	slowtest.Sweep(t)
 	// At about 600 requests/s, a slice needs three seconds.
 	sound := newToy(t, "{schema: 1, name: toy, duration_s: 36, traffic: {load: 0.4, burst: {factor: 1}}}", 25, 0, raw.Simulated)
 	judge := func(edit func(*toy), editPair func(*raw.Pair)) *report.Report {

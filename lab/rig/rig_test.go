@@ -136,6 +136,7 @@ func keepsItsPromises(t *testing.T, seconds int, adjust func(*testing.T, Options
 }
 
 func TestAPairIsAddedToAFinishedRun(t *testing.T) {
+	slowtest.Sweep(t)
 	o := Options{Scenario: parse(t, "duration_s: 0.5"+gentle), Shape: scenario.Shape{Hosts: 3}, Timed: true, Ungated: true, Null: true, Out: t.TempDir(), Pairs: 1, ExactPairs: true}
 	for pairs := 1; pairs <= 2; pairs++ {
 		rep, err := Run(t.Context(), o)

@@ -151,6 +151,7 @@ events:
 }
 
 func TestAPlansFeatureStageReachesEveryShard(t *testing.T) {
+	slowtest.Sweep(t)
 	for _, hosts := range []string{"gated", "store", "hidden"} {
 		t.Run(hosts, func(t *testing.T) {
 			t.Parallel()

@@ -49,6 +49,7 @@ func mustPass(t *testing.T, rep *report.Report) {
 }
 
 func TestMassLossKeepsTheLatencyGates(t *testing.T) {
+	slowtest.Sweep(t)
 	s := parse(t, `duration_s: 24
 warmup_s: 8
 events:
@@ -57,9 +58,6 @@ events:
 expect: {harvest_min: 0.2, promises: {latency: hold}}`)
 	for name, noDetection := range map[string]bool{"detection on": false, "detection off": true} {
 		t.Run(name, func(t *testing.T) {
-			if noDetection {
-				slowtest.Sweep(t)
-			}
 			t.Parallel()
 			rep := mustRun(t, Options{Scenario: s, Shape: small, NoDetection: noDetection})
 			mustPass(t, rep)
@@ -90,6 +88,7 @@ expect:
 
 // Each event must show in what Ebb does, or a scenario that uses it proves nothing.
 func TestEventsTakeEffect(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	mustPass(t, mustRun(t, Options{Shape: scenario.Shape{Hosts: 5, HostCores: 2}, Scenario: parse(t, `duration_s: 33
 warmup_s: 6
@@ -205,6 +204,7 @@ func TestLatencyIsJudgedWhileClientsAreDead(t *testing.T) {
 }
 
 func TestOneSeedGivesOneResultOnAnyNumberOfCores(t *testing.T) {
+	slowtest.Sweep(t)
 	s := parse(t, `duration_s: 7
 warmup_s: 4
 traffic: {load: 0.4}
@@ -292,6 +292,7 @@ func benchmarkRun(b *testing.B, o Options) {
 }
 
 func TestWhatIsOnlyModelledIsNotExercised(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	rep := mustRun(t, Options{Shape: small, Scenario: parse(t, "duration_s: 8\nwarmup_s: 4\nexpect: {promises: {purity: hold, durability: hold}}")})
 	mustPass(t, rep)
@@ -301,6 +302,7 @@ func TestWhatIsOnlyModelledIsNotExercised(t *testing.T) {
 }
 
 func TestEachStageOfBaselinePaysTheRoundTrip(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	p50 := func(roundTrip time.Duration) report.Number {
 		s := parse(t, "duration_s: 8\nwarmup_s: 4\ntraffic: {load: 0.2}")

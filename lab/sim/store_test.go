@@ -23,6 +23,7 @@ func TestLatencyHoldsFromTheStartBesideAStoreWithNoGate(t *testing.T) {
 // This is expected to fail: journal/bugs/bug-k11-unsafe-start.md. In thin traffic a store that is nearly
 // full gives way sooner than its requests can show it. Once that is mended, ask for Hold.
 func TestLatencyBreaksBrieflyBesideANearlyFullStoreInThinTraffic(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	s := parse(t, "duration_s: 14\nwarmup_s: 2\ntraffic: {load: 0.6}")
 	rep := mustRun(t, Options{Scenario: s, Shape: small, StoreCost: 1800 * time.Microsecond, ExactPairs: true})

@@ -25,6 +25,7 @@ func TestMain(m *testing.M) {
 }
 
 func TestSmallSwarmHearsOfAStall(t *testing.T) {
+	slowtest.Sweep(t)
 	if runtime.GOOS != "linux" {
 		t.Skip("the lab needs Linux")
 	}

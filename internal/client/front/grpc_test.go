@@ -79,6 +79,7 @@ func TestAGRPCAnswerIsWhollyOneModelsAndSaysWhich(t *testing.T) {
 }
 
 func TestDiscardedAnswersUseUpNoWindow(t *testing.T) {
+	slowtest.Sweep(t)
 	_, backend := serveGRPC(t, func(_ any, s grpc.ServerStream) error {
 		_ = s.RecvMsg(new(message))
 		_ = s.RecvMsg(new(message))

@@ -18,6 +18,7 @@ import (
 
 	"github.com/lanternfeed/ebb"
 	"github.com/lanternfeed/ebb/ebbtest"
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -69,6 +70,7 @@ func TestAnAnswerThatIsStillArrivingAtTheCutoffIsPassedOn(t *testing.T) {
 }
 
 func TestASlowOrLargeAnswerIsReplacedUpToTheLimit(t *testing.T) {
+	slowtest.Sweep(t)
 	eachHTTP(t, func(t *testing.T, client *http.Client) {
 		for size, want := range map[int]int{1: len("heavy:"), 300_000: len("heavy:"), maxHeld + 1<<17: maxHeld + 1<<17} {
 			_, addr := startFront(t, serveHTTP(t, func(w http.ResponseWriter, _ *http.Request) {

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternfeed/ebb/ebbtest"
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/host/conduit/difftest"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -268,6 +269,7 @@ func TestADrainServesEveryRequestAndMovesCallersOn(t *testing.T) {
 }
 
 func TestNeitherEndCanTell(t *testing.T) {
+	slowtest.Sweep(t)
 	difftest.Run(t, func(t *testing.T, backend string, _ bool) string {
 		_, addr := startFront(t, backend, ebbtest.Dark(t, "heavy", heavy))
 		return addr

@@ -11,6 +11,7 @@ import (
 	"gonum.org/v1/gonum/stat/distuv"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -73,6 +74,7 @@ func (c *crowd) unevenness() (worst float64) {
 }
 
 func TestDemandFollowsCapacity(t *testing.T) {
+	slowtest.Sweep(t)
 	for _, c := range []struct {
 		clients, relays     int
 		sigma, within, move float64

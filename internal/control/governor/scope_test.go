@@ -38,6 +38,7 @@ func eachTrouble(t *testing.T, test func(c *cell, while func(holds func() bool))
 }
 
 func TestOnlyThePlanThatDoesHarmStaysCutAndOnlyWhileItDoes(t *testing.T) {
+	slowtest.Sweep(t)
 	eachTrouble(t, func(c *cell, while func(func() bool)) {
 		while(func() bool { return c.share["deep"] > 0.5 })
 		c.run(2 * time.Minute)

@@ -176,6 +176,7 @@ func TestALargeShiftOfDemandLeavesMostOfACapInForce(t *testing.T) {
 }
 
 func TestAnElectionDuringAShiftBetweenRelaysLeavesMostOfACapInForce(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	for seed := range uint64(12) {
 		settled(t, seed, true, func(f *fleet, fail func(string, ...any)) {
@@ -196,6 +197,7 @@ func TestAnElectionDuringAShiftBetweenRelaysLeavesMostOfACapInForce(t *testing.T
 }
 
 func TestHungRelayIsLeftWithinASecondAndBlamesNobody(t *testing.T) {
+	slowtest.Sweep(t)
 	seeds(t, 10, func(f *fleet, fail func(string, ...any)) {
 		f.lost = f.relays[0]
 		f.lost.frozen = f.now + 8*time.Second
@@ -218,6 +220,7 @@ func TestBrieflyPausedRelayBlamesNobody(t *testing.T) {
 }
 
 func TestPeersLeaveARelayThatCannotHearTheLeader(t *testing.T) {
+	slowtest.Sweep(t)
 	seeds(t, 10, func(f *fleet, fail func(string, ...any)) {
 		f.relays[0].leader, f.lost = nil, f.relays[0]
 		f.run(8*time.Second, f.unharmed(fail))
@@ -248,6 +251,7 @@ func TestNoDetectionLeavesStalledGatesListed(t *testing.T) {
 }
 
 func TestStopIsPushedAndConfirmed(t *testing.T) {
+	slowtest.Sweep(t)
 	seeds(t, 5, func(f *fleet, fail func(string, ...any)) {
 		confirmed := func() bool { return f.leader.Confirmation(f.clock(&f.leader.process), nil).GetConfirmed() }
 		if f.gates()[0].gate.Grant().Share == 0 {
@@ -323,6 +327,7 @@ func TestAConfirmedStopIsTrueThroughRandomFaults(t *testing.T) {
 }
 
 func TestNoClientLosesItsCutoffInAFailover(t *testing.T) {
+	slowtest.Sweep(t)
 	seeds(t, 2, func(f *fleet, fail func(string, ...any)) {
 		var times meter.Sketch
 		for i := range 200 {

@@ -151,6 +151,7 @@ func TestUnseenDrawsAndExtraCallsStayUnderOneCapTogether(t *testing.T) {
 }
 
 func TestCappedPlansResumeWithin2SecondsOfLosingTheirRelay(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	const takes, noticed = 100 * time.Millisecond, 300 * time.Millisecond
 	for seed, perSecond := range []float64{2.1, 3, 5, 10, 20, 40, 100} {

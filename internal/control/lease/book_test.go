@@ -262,6 +262,7 @@ func TestSlicesAreBackAtOnceForGatesThatClaimLate(t *testing.T) {
 }
 
 func TestNoSecondSeesMoreThanTheCap(t *testing.T) {
+	slowtest.Sweep(t)
 	type draw struct {
 		at     mono.Time
 		amount float64

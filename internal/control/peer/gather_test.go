@@ -13,6 +13,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/base/wait"
 	"github.com/lanternfeed/ebb/internal/wire/link"
 	"github.com/lanternfeed/ebb/internal/wire/peerwire"
@@ -66,6 +67,7 @@ func (r *playedRelay) Write(frames []byte) (int, error) {
 }
 
 func TestCallersThatComeByThemselvesShareWritesAndKeepTheirDeadlines(t *testing.T) {
+	slowtest.Sweep(t)
 	for _, c := range []struct {
 		rate, writesEach float64
 		timeout          time.Duration
@@ -92,6 +94,7 @@ func TestCallersThatComeByThemselvesShareWritesAndKeepTheirDeadlines(t *testing.
 }
 
 func TestWorkersThatRecordInTurnAreNotThrottled(t *testing.T) {
+	slowtest.Sweep(t)
 	for _, workers := range []int{1, 2, 8, 15, 16, 20, 64} {
 		for _, think := range []time.Duration{0, 30 * time.Millisecond} {
 			synctest.Test(t, func(t *testing.T) {

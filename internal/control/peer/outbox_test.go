@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/control/meter"
 	"github.com/lanternfeed/ebb/internal/control/renew"
 	"github.com/lanternfeed/ebb/internal/value/token"
@@ -36,6 +37,7 @@ func acknowledgeAll(o *outbox) {
 }
 
 func TestABacklogAnsweredAtOnceWakesInTurnsAndFailsNoCall(t *testing.T) {
+	slowtest.Sweep(t)
 	const calls, outage = 10_000, 3 * time.Second
 	for name, c := range map[string]struct {
 		deadline time.Duration
@@ -120,6 +122,7 @@ func TestAReconnectionResendsAtOnceAndACallerLearnsWhyItFailed(t *testing.T) {
 }
 
 func TestAFullOutboxOfLongTokensFitsANewConnection(t *testing.T) {
+	slowtest.Sweep(t)
 	synctest.Test(t, func(t *testing.T) {
 		o := &outbox{}
 		o.init()
@@ -177,6 +180,7 @@ type readOnly struct {
 func (c readOnly) Read(p []byte) (int, error) { return c.r.Read(p) }
 
 func TestLongTokensAreResentAsFastAsTheLedgerAnswers(t *testing.T) {
+	slowtest.Sweep(t)
 	synctest.Test(t, func(t *testing.T) {
 		o := &outbox{}
 		o.init()

@@ -96,6 +96,7 @@ func TestAPlanThatIsHeldBackInItsBurstsHoldsNoSteadyPlanToThem(t *testing.T) {
 }
 
 func TestAnotherEndpointsBurstTakesNothingFromAGrownPlan(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	w := newTwoServices(t, 20, 2000)
 	w.home, w.rate = 400, 420

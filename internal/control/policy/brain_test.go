@@ -66,6 +66,7 @@ func TestColdStartFillsEveryPoolAndStaysFlat(t *testing.T) {
 }
 
 func TestExplainPointsOutAMisspeltPool(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	w := settled(t, twoLevers)
 	for i := range w.gates {
@@ -80,6 +81,7 @@ func TestExplainPointsOutAMisspeltPool(t *testing.T) {
 }
 
 func TestOneSeedGivesOneResult(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	a, b := settled(t, twoLevers), settled(t, twoLevers)
 	if !proto.Equal(a.out.Terms, b.out.Terms) || !proto.Equal(a.brain.Status(a.now), b.brain.Status(b.now)) {
@@ -129,6 +131,7 @@ func TestMassReclaim(t *testing.T) {
 }
 
 func TestAShortStallCostsLittleMoreThanItself(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	w := settled(t, twoLevers)
 	before := w.run(4 * second)
@@ -160,6 +163,7 @@ func TestHotShardAndRisingCost(t *testing.T) {
 }
 
 func TestCapLimitAndStop(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	w := settled(t, strings.Replace(twoLevers, "1M/s", "8k/s", 1))
 	w.within("cap", w.run(10 * second)["rows"]/8000, 0.85, 1.05)
@@ -208,6 +212,7 @@ func TestReconnectDoesNotOvershoot(t *testing.T) {
 }
 
 func TestSuccessorCarriesOnWithoutADip(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	w := newWorld(t, twoLevers)
 	w.factor["join"] = 2
@@ -268,6 +273,7 @@ func TestMaxCoverage(t *testing.T) {
 }
 
 func TestNewPlanGoesThroughEveryMode(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	inMode := func(mode string) string {
 		return strings.Replace(twoLevers, "12ms}, mode: live", "12ms}, mode: "+mode, 1)

@@ -35,6 +35,7 @@ func (w *world) burst(calm float64) float64 {
 }
 
 func TestBurstsBetweenLullsDoNotPassTheSafeStart(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	w := growing(t)
 	w.besideAStore(600)

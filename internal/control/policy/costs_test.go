@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/client/choose"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -132,6 +133,7 @@ func TestSmallRequestsTeachTheirCost(t *testing.T) {
 }
 
 func TestAClientThatUnderstatesItsSizesOutbidsNobody(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	for _, share := range []float64{0.25, 0.75} {
 		s := newSized(t, "plans: {big: {uses: {spot: 8ms}, mode: live}}", sometimes(share, 0.001), func(float64) float64 { return 1 })

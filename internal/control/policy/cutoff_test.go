@@ -56,6 +56,7 @@ func (w *world) cutoff() time.Duration {
 
 // The promise's windows reach 5 s ahead, so a cutoff that only keeps up with a fall is too late.
 func TestCutoffStaysAheadOfASteadyFall(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	w := newWorld(t, noLevers)
 	p99 := func(at mono.Time) time.Duration {
@@ -76,6 +77,7 @@ func TestCutoffStaysAheadOfASteadyFall(t *testing.T) {
 }
 
 func TestCutoffFollowsALastingRiseAndItsEnd(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	w, delay := newWorld(t, noLevers), time.Duration(0)
 	w.baseline = func(string) time.Duration { return delay + w.lognormal(35*ms) }
@@ -195,6 +197,7 @@ func TestOperatorsWait(t *testing.T) {
 }
 
 func TestFastShardGetsAShorterCutoff(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	w := newWorld(t, twoLevers)
 	w.baseline = func(shard string) time.Duration {

@@ -91,6 +91,7 @@ func TestHarmAtGatesCutsOnePoolAtOnceAndItComesBackInSteps(t *testing.T) {
 
 // A reference that is learned from the past would come to take this harm for normal.
 func TestHarmFromTheFirstSecondIsNeverTakenForNormal(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	w, backlog := newWorld(t, noLevers), make([]float64, 100)
 	w.rate = 0

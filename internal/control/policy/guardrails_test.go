@@ -5,11 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/ops/config"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
 func TestOnlyItsGuardrailBringsAPlanBack(t *testing.T) {
+	slowtest.Sweep(t)
 	guarded := func(loss string) string {
 		return strings.Replace(twoModels, "live", "live, guardrails: {hides: {tolerated_loss: "+loss+"}}", 1) + "measure: {outcomes: {hides: {missing: zero, better: lower}}}\n"
 	}

@@ -40,6 +40,7 @@ func (s *queuedStore) deepSeconds(seconds int) (deep float64) {
 }
 
 func TestAQueueThatPlansFillIsDrained(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	w := growing(t)
 	w.rate = 120

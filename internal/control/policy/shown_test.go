@@ -96,6 +96,7 @@ func locking(t *testing.T, users string) *world {
 }
 
 func TestACutReachesAPlanThatUsesLittleOfItsPool(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	w := locking(t, "4%")
 	w.run(40 * second)

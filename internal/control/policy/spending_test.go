@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/client/choose"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -12,6 +13,7 @@ import (
 const oneCheapPlan = noLevers + "caps: {rows: 1M/s}\nplans: {big: {uses: {spot: 1ms}, draws: {rows: 1}, mode: live}}"
 
 func TestBurstsShowOnlyTheWasteThatThereIs(t *testing.T) {
+	slowtest.Sweep(t)
 	w := newWorld(t, oneCheapPlan)
 	w.run(15 * time.Second)
 	var most float64
@@ -55,6 +57,7 @@ func TestSlotsThatShareACoreCostOneCore(t *testing.T) {
 }
 
 func TestExplainAccountsForEveryRequest(t *testing.T) {
+	slowtest.Sweep(t)
 	for reason, kind := range map[choose.Reason][2]string{choose.Capped: {"cap", "rows"}, choose.NoCutoff: {"cutoff", "big"}, choose.Refused: {"gates", "big"}} {
 		t.Run(reason.String(), func(t *testing.T) {
 			w := newWorld(t, oneCheapPlan)
@@ -85,6 +88,7 @@ func TestACapShowsDrawsThatNoGateSaw(t *testing.T) {
 }
 
 func TestCallingAStageSeveralTimesIsNoWaste(t *testing.T) {
+	slowtest.Sweep(t)
 	w := newWorld(t, oneCheapPlan)
 	late := w.endsAs(choose.Late, 0.2)
 	w.rate, w.ending = 500, func(in *choose.Input, d choose.Decision) choose.Reason {
@@ -98,6 +102,7 @@ func TestCallingAStageSeveralTimesIsNoWaste(t *testing.T) {
 }
 
 func TestACapsRefusalsDoNotLowerItsPrice(t *testing.T) {
+	slowtest.Sweep(t)
 	w := newWorld(t, noLevers+"caps: {rows: 200/s}\nplans: {wide: {uses: {store: 1ms}, draws: {rows: 1}, mode: live}}")
 	w.ending = w.endsAs(choose.Capped, 0.5)
 	w.run(20 * time.Second)

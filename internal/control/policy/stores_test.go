@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/client/choose"
 	"github.com/lanternfeed/ebb/internal/control/meter"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -50,6 +51,7 @@ func TestAStoreIsHeldToTheQuickestEndpointThatReadsIt(t *testing.T) {
 }
 
 func TestOnlyADelayThatOutlastsExtraWorkIsTakenForDistance(t *testing.T) {
+	slowtest.Sweep(t)
 	w := newWorld(t, onAStore)
 	w.rate = 600
 	w.runStore(5*time.Second, 1, time.Millisecond)

@@ -62,6 +62,7 @@ func TestShadowDoesNotCountOnAPlanThatIsTooSlow(t *testing.T) {
 }
 
 func TestADarkPlanRunsBesideALiveOneAndTakesNothingFromIt(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	w := withModels(t, twoModels+"  next: {uses: {small: 10ms}, mode: dark}")
 	w.ending = func(_ *choose.Input, d choose.Decision) choose.Reason {

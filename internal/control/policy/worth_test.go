@@ -36,6 +36,7 @@ func TestLargerUnitsStarveNoOtherTeam(t *testing.T) {
 }
 
 func TestWhatOneTeamLeavesGoesToTheOther(t *testing.T) {
+	slowtest.Sweep(t)
 	w := twoTeams(t, "", "", 0.001, 0.05)
 	sums := w.run(5 * second)
 	w.within("the small team's coverage", sums["second"]/(0.05*w.rate), 0.8, 1.1)

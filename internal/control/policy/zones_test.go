@@ -3,6 +3,7 @@ package policy
 import (
 	"testing"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/control/cells"
 	"github.com/lanternfeed/ebb/internal/control/meter"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -30,6 +31,7 @@ func (w *world) inZones(seconds int, zones ...string) map[string]float64 {
 }
 
 func TestEachZoneIsPricedForItsOwnSupplyAndOnlyWhileItLives(t *testing.T) {
+	slowtest.Sweep(t)
 	const config = noLevers + "plans: {big: {uses: {spot: 12ms}, mode: live}}"
 	alone := func(cores int, rate float64) float64 {
 		w := newWorld(t, config)

@@ -173,6 +173,7 @@ func TestAShareIsLentWhileUnusedAndBackWithinSeconds(t *testing.T) {
 }
 
 func TestALimitOnOnePlanLeavesTheRestOfThePoolToOthers(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	w := newWorld(t, twoServices, "a", "b")
 	w.settings.Scoped = []*pb.LoggedChange{{Number: 1, Kind: pb.ChangeKind_CHANGE_KIND_SCOPED_LIMIT, Plan: "A", Limit: 0.2}}
@@ -189,6 +190,7 @@ func TestALimitOnOnePlanLeavesTheRestOfThePoolToOthers(t *testing.T) {
 }
 
 func TestASuccessorNeverGoesOnWithTermsThatHaveAStoppedPlan(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	w := newWorld(t, twoServices, "a", "b")
 	w.run(20 * time.Second)

@@ -118,6 +118,7 @@ func TestStopsAndLimitsLeaveTheAdviceAlone(t *testing.T) {
 }
 
 func TestAZonesStopOrLimitReachesPricesLoansAndExplanations(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	w := newWorld(t, twoServices, "a", "a")
 	w.tenants[0].zone, w.tenants[1].zone = "east", "west"

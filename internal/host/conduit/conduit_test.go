@@ -59,6 +59,7 @@ func start(t *testing.T, backend string) (*Conduit, net.Listener) {
 }
 
 func TestNeitherEndCanTell(t *testing.T) {
+	slowtest.Sweep(t)
 	difftest.Run(t, func(t *testing.T, backend string, _ bool) string {
 		c, l := start(t, backend)
 		t.Cleanup(func() {

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/lanternfeed/ebb/ebbhttp"
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/transport"
 )
 
@@ -113,6 +114,7 @@ func TestNoIdleConnectionHoldsAWorker(t *testing.T) {
 }
 
 func TestAnAnswerOverTheLimitKeepsItsSlotToItsEnd(t *testing.T) {
+	slowtest.Sweep(t)
 	const size = 32 * ebbhttp.MaxBody // more than sockets hold
 	wrote := make(chan error, 1)
 	b := rawBackend(t, func(_ *http.Request, conn net.Conn) {

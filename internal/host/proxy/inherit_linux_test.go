@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/gate"
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/transport"
 )
 
@@ -134,6 +135,7 @@ func TestAHungCallWhoseBackendHangsUpKeepsItsSlotAcrossARestart(t *testing.T) {
 
 // In capitals, the name is not known to be on loopback, so the kernel is not asked about it.
 func TestAHungCallOnAnotherHostKeepsItsSlotUntilThatBackendEnds(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	p := restartOn(t, "LOCALHOST", time.Second, true)
 	if p.room() != 1 {
@@ -187,6 +189,7 @@ func TestAnOverdueCallKeepsItsSlotThoughItsProxyIsKilledBeforeTheTimeout(t *test
 }
 
 func TestAnOverdueCallThatEndsLeavesNoMark(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	port := forsake(t, "127.0.3.5:0", "127.0.3.5", 0)
 	p, h := hangingProxy(t, 2, func(cfg *Config) {

@@ -5,6 +5,8 @@ import (
 	"net"
 	"sync"
 	"testing"
+
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 )
 
 func socketsAt(t *testing.T, addr string) sockets {
@@ -56,6 +58,7 @@ func churn(ctx context.Context) {
 }
 
 func TestForsakenCallsAreCountedOnceWhileOtherConnectionsComeAndGo(t *testing.T) {
+	slowtest.Sweep(t)
 	const calls = 20
 	addr := "127.0.3.2:" + forsake(t, "127.0.3.2:0", "127.0.3.2", calls)
 	var others sync.WaitGroup

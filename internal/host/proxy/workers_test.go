@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 )
 
 // How a model of the proxy gets its connections.
@@ -60,6 +62,7 @@ func queuedShare(seed uint64, workers, design int, sigma float64) float64 {
 }
 
 func TestConnectionsEndUpOnWorkersOfTheirOwn(t *testing.T) {
+	slowtest.Sweep(t)
 	const seeds = 20
 	for _, workers := range []int{2, 4, 8, 16} {
 		for sigma, most := range map[float64]float64{0.05: 0.05, 0.5: 0.2} {

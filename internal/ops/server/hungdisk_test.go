@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/ops/admin"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 	"github.com/lanternfeed/ebb/transport"
@@ -74,6 +75,7 @@ func TestAStopBindsWhileAHungDiskKeepsItFromBeingSaved(t *testing.T) {
 }
 
 func TestTheHistoryLeavesOutNoChangeThatMayYetTakeEffect(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	for name, change := range map[string]func(*admin.Client, context.Context, admin.Author) (*ebbv1.ChangeResponse, error){
 		"resume": (*admin.Client).Resume,

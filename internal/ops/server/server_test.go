@@ -104,6 +104,7 @@ func TestRecordsAreAcknowledgedOnlyByTheLedger(t *testing.T) {
 }
 
 func TestABacklogArrivesWholeAfterAnOutage(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	const kept, abandoned = 300, 100
 	ctx := within(t)

@@ -192,6 +192,7 @@ func TestACallerStaysWithOneOfTwoCopiesOfASingleNode(t *testing.T) {
 }
 
 func TestAMemberWithStaleFlagsAndNoIDCallsTheClusterOfItsFolder(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	n, other := startThree(t, server.Config{Controller: true, Ledger: true})[0], pilot(t, plain)
 	want := n.ID()

@@ -53,6 +53,7 @@ func (s single) record(ctx context.Context, token string) pb.EntryStatus {
 }
 
 func TestAllThatAClusterHoldsSurvivesItsImportAndARestart(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	for name, run := range map[string]func(context.Context, Import, single) (Result, error){
 		"running": func(ctx context.Context, i Import, from single) (Result, error) {
@@ -64,9 +65,6 @@ func TestAllThatAClusterHoldsSurvivesItsImportAndARestart(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if name == "running" {
-				slowtest.Sweep(t)
-			}
 			t.Parallel()
 			ctx, from, to := t.Context(), start(t, t.TempDir()), start(t, t.TempDir())
 			must(from.admin.Apply(ctx, admin.Author{}, []byte(testConfig)))

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/value/ledger/block"
 	"github.com/lanternfeed/ebb/internal/value/token"
 	"github.com/lanternfeed/ebb/internal/value/uplift"
@@ -17,6 +18,7 @@ import (
 )
 
 func TestAGuardrailCountsAnOutcomeOnlyWithItsRequest(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		loss                              float64
@@ -73,6 +75,7 @@ func TestAGuardrailCountsAnOutcomeOnlyWithItsRequest(t *testing.T) {
 
 // The plan wins clicks that bring no orders. So among clickers alone, it seems to lose orders.
 func TestAGuardrailCountsARequestOnlyByItsNotice(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		lostFrom int64 // seconds

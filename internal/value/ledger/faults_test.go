@@ -102,6 +102,7 @@ func TestAcknowledgedRecordsSurviveFaultsUnderLoadAndCountOnce(t *testing.T) {
 }
 
 func TestANodeThatIsBehindCatchesUpBeforeItAnswers(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	c, s := newCluster(t, 3), newSource(1)
 	c.awaitVoters()
@@ -129,6 +130,7 @@ func TestAMinorityAcknowledgesNothing(t *testing.T) {
 }
 
 func TestANearlyFullLedgerRefusesAndRecovers(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	c, s, ctx := newCluster(t, 3), newSource(1), patient(t)
 	old := s.entries(500, time.Now().Add(-time.Hour))

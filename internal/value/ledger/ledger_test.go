@@ -19,6 +19,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/ops/trialca/catest"
 	"github.com/lanternfeed/ebb/internal/quorum"
 	"github.com/lanternfeed/ebb/internal/value/ledger/block"
@@ -83,6 +84,7 @@ func TestTheKeyOutlivesARestart(t *testing.T) {
 }
 
 func TestABackupRestoresToTheSameRecordsAndEstimates(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	from, to, s, ctx := newCluster(t, 1), newCluster(t, 3), newSource(1), patient(t)
 	pruned := newSource(2).entries(500, time.Now().Add(-2*time.Hour))
@@ -132,6 +134,7 @@ func TestABackupRestoresToTheSameRecordsAndEstimates(t *testing.T) {
 }
 
 func TestPruneDeletesExactlyWhatWasAsked(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	c, ctx := newCluster(t, 3), patient(t)
 	cut := time.Now().Add(-time.Hour)

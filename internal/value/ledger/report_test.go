@@ -84,6 +84,7 @@ func TestEveryNodeReportsFromTalliesThroughAPowerLossAndThinning(t *testing.T) {
 }
 
 func TestTalliesOutliveTheirRecordsInBackupsAndImports(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	from, restored, imported, ctx := newCluster(t, 1), newCluster(t, 1), newCluster(t, 1), patient(t)
 	start := from.sendHistory()
@@ -118,6 +119,7 @@ func TestTalliesOutliveTheirRecordsInBackupsAndImports(t *testing.T) {
 }
 
 func TestAGroupTakesNoNameUntilItHasHeardFromEveryMember(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	c := newCluster(t, 3)
 	c.awaitVoters()

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/encoding/protodelim"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -65,6 +66,7 @@ func TestARestoreRefusesNoneOfALiveLedgersOutcomes(t *testing.T) {
 }
 
 func TestTheNewerOfTwoLedgersBackupsStandsHoweverTheyAreRestored(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	lost, next := newCluster(t, 1), newCluster(t, 1)
 	next.send(newSource(2).entries(40, time.Now()))

@@ -34,6 +34,7 @@ func trial(n int, a token.Assignment, random *rand.Rand, outcome func(treated fl
 }
 
 func TestEstimatesThatMissingOutcomesCanBiasAreWithheld(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	random := rand.New(rand.NewPCG(1, 1))
 	clicks := func(base, gain float64) func(float64) (float64, bool) {

@@ -175,6 +175,7 @@ func uploaded(share float64) upliftest.Vigil {
 }
 
 func TestALateUploadHidesNoHarmThatItCouldNotUndo(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	for seed := range uint64(3) {
 		if _, at := uploaded(0.25).Run(seed); at < 5*time.Minute {

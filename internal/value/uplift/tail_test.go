@@ -12,6 +12,7 @@ import (
 )
 
 func TestIntervalsHoldTheTruthForVerySkewedOutcomes(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	const trials = 400
 	for _, c := range []upliftest.Trial{

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/value/token"
 	"github.com/lanternfeed/ebb/internal/value/uplift"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -52,6 +53,7 @@ func (s *stream) estimate(t *testing.T) *ebbv1.Estimate {
 }
 
 func TestWildNumbersSpoilNoStoredEstimate(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	outcome := func(r *uplift.Record) { r.Outcome = 1.8e12 }
 	hint := func(r *uplift.Record) { r.Hint, r.Level = 1e30, 1e30 }
