@@ -114,3 +114,20 @@ The reviewer was a model, and wrote none of these changes. Where in doubt, it br
 | `.ci/run` | Every package still runs with and without the race detector. *Read.* Fewer tests run at once, so chance overload is tried less. |
 
 Since then, the tests of `internal/client/cores` use at most four cores, with the same checks. Under the race detector they once spun on 32 for two minutes. Nobody reviewed that.
+
+## From 491f93ee to e80693b9
+
+The reviewer was a model, and wrote none of these changes. *Read* means judged from the code.
+
+| Test or check | Verdict |
+|---|---|
+| `Verdict.Add`, `Trial.Repeat` | As strict. *Read.* They give the old results for a symmetric interval, and now check both ends of any other. |
+| `ledger/testdata/kept-0.4.json` | As strict. Only four ends of intervals changed. The estimates, the counts and the backup did not. |
+| `TestAGroupIsCreatedOnlyUnderTheIDThatAllWereTold`, and helpers that now pass an id | Stricter. *Read.* Both old refusals remain, with two more. The helpers pass an id to commands with several addresses only where the servers were given one. |
+| `TestLateNoticesMakeNoReportReadTheirHourAgain` | Stricter. It was an expected failure, and keeps its load and limit. It fails if the hour is made again. |
+| `TestAReportFromAnySecondReadsNoRecord`, `finelyTallied` | Stricter, and it fails without the index. **It shows less than its name says:** rows copied into the index are [read, but not counted](index-of-seconds.md). |
+| `BenchmarkAdvice`, and the tests of advice, capacity, batching and dispatch | As strict. *Read.* Cases were added, and no seed or limit moved. |
+| `slowtest.Seeds`, and the new sweep marks | `.ci/run` still runs every test and seed. *Read.* **Plain `go test` is weaker:** it now skips `TestStoppedC`, `TestSlicesNeverExceedTheCap` and all of `TestGroupsOfEverySizeThatEarlierVersionsMadeOpenWhole`, among others. |
+| The rig's store, with one polling thread | Closer to the lab's contract, but not exact. Two tries sent it 400 calls of 3 ms in bursts, and abandoned each after 2 ms. It ran 388 and 400, with 10 and 2 out of order. With two threads it ran 312 and 325, with 18 and 19. No gate moved. **It [uses less of its core](a-store-with-one-thread.md)**, so harvests from before and after do not compare. |
+
+One gap: `TestIndexesSayWhatAScanDoes` passes at its default seeds if `readPart` adds the sums of the second after a report's end. A scratch test that ended a report among busy seconds caught that, and the product passed it.
