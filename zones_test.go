@@ -3,6 +3,7 @@ package ebb_test
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -29,9 +30,20 @@ func TestExtraWorkStaysInItsZoneAndOutlivesTheZonesRelay(t *testing.T) {
 	}
 	controller := start(server.Config{Controller: true, Bootstrap: true, DataDir: t.TempDir(), InitialConfig: []byte(tiersConfig)})
 	zones, relays, addrs := []string{"a", "b"}, map[string]*server.Server{}, []string(nil)
-	var dispatches sync.Map // by a relay's zone and a gate's address
+	var dispatches sync.Map
+	// cells counts those of a zone's relay that use a gate. A gate that moves is in two for a moment.
+	cells := func(zone, addr string) *atomic.Int32 {
+		count, _ := dispatches.LoadOrStore(zone+addr, new(atomic.Int32))
+		return count.(*atomic.Int32)
+	}
 	for _, zone := range zones {
-		relays[zone] = start(server.Config{Relay: true, Zone: zone, Controllers: []string{controller.Addr()}, OnGate: func(addr string, using bool) { dispatches.Store(zone+addr, using) }})
+		relays[zone] = start(server.Config{Relay: true, Zone: zone, Controllers: []string{controller.Addr()}, OnGate: func(addr string, using bool) {
+			if using {
+				cells(zone, addr).Add(1)
+			} else {
+				cells(zone, addr).Add(-1)
+			}
+		}})
 		addrs = append(addrs, relays[zone].RelayAddr())
 	}
 	plan := &choose.Plan{Name: "deeper", Stages: []choose.Stage{{Name: "rank", Pool: "rank", Cost: time.Millisecond}}}
@@ -59,7 +71,7 @@ func TestExtraWorkStaysInItsZoneAndOutlivesTheZonesRelay(t *testing.T) {
 				out, err := invoke(ctx, ebb.Stage(ctx, "rank").Invoke, "/t/Zone", nil)
 				return string(out), err
 			})
-			if using, _ := dispatches.Load(dispatcher + gates[zone].Addr()); res.Value != zone || using != true {
+			if using := cells(dispatcher, gates[zone].Addr()).Load() > 0; res.Value != zone || !using {
 				if run = 0; time.Now().After(end) {
 					t.Fatalf("the client in %s gets %+v, and the relay of %s uses its gate: %v", zone, res, dispatcher, using)
 				}

@@ -201,3 +201,25 @@ func FuzzMoment(f *testing.F) {
 		}
 	})
 }
+
+func TestAScanCountsTheRequestsAtItsPeriodsEdges(t *testing.T) {
+	slowtest.Sweep(t)
+	t.Parallel()
+	s := must(server.Start(server.Config{Controller: true, Ledger: true, Bootstrap: true, DataDir: t.TempDir(), Logger: quiet}))
+	defer s.Close()
+	key, start := []byte("key"), time.Now().Add(-time.Hour).Truncate(time.Second)
+	client := must(ledgerclient.New(ledgerclient.Config{Addrs: []string{s.Addr()}, Key: func() []byte { return key }}))
+	defer client.Close()
+	var entries []*pb.LedgerEntry
+	for i := range 640 { // ten a second, each known only by its outcome
+		a := token.Assignment{ID: token.ID{Seq: uint64(i + 1)}, Issued: start.Unix() + int64(i/10), Plan: "heavy", Treated: i%2 == 0, Probability: 0.5, SampleRate: 1}
+		entries = append(entries, &pb.LedgerEntry{Token: token.NewSigner(key).Sign(a), Outcome: new(float64(i % 7))})
+	}
+	must(client.Append(t.Context(), entries))
+	since, until := start.Add(8*time.Second).Format(time.RFC3339), start.Add(48*time.Second).Format(time.RFC3339)
+	for _, scan := range []string{"--scan=false", "--scan=true"} {
+		if got := valueOf(t, s.Addr(), scan, "--missing", "zero", "--since", since, "--until", until).Uplift[0]; got.Treated != 200 || got.Untreated != 200 {
+			t.Errorf("%s: %d treated and %d untreated, want 200 of each", scan, got.Treated, got.Untreated)
+		}
+	}
+}

@@ -29,3 +29,20 @@ func TestAPlansStopCountsGatesThatCannotSayWhatTheyRunAsUnheard(t *testing.T) {
 		}
 	})
 }
+
+func TestAZonesStopHearsFromTheGatesThatServeItsClientsElsewhere(t *testing.T) {
+	t.Parallel()
+	settled(t, 1, true, func(f *fleet, fail func(string, ...any)) {
+		lender := f.addPeer(&ebbv1.GateRecord{Id: 99, Addr: "a:1", Pool: "ranker", Cores: 1, Zone: "a"})
+		f.run(3*time.Second, nil)
+		lender.frozen = forever
+		f.settings.Scoped = []*ebbv1.LoggedChange{{Number: 7, Kind: ebbv1.ChangeKind_CHANGE_KIND_SCOPED_STOP, Zone: "c"}}
+		f.leader.Set(f.settings)
+		f.run(7*time.Second, nil)
+		c := f.leader.Confirmation(f.clock(&f.leader.process), &ebbv1.ConfirmRequest{Zone: "c"})
+		if c.GetConfirmed() && c.GetUnheard() == 0 {
+			t.Skipf("expected to fail: a frozen gate may run the work of a zone that has none, and the confirmation is %v", c)
+		}
+		fail("the limit is gone: make this an ordinary test, and change the documents")
+	})
+}

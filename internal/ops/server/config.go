@@ -54,7 +54,7 @@ type Config struct {
 	NoDetection bool
 	// Zone is where the relay runs. Clients and gates prefer the relays of their own zone.
 	Zone string
-	// OnGate, if set, is told when a relay starts or stops dispatching to a gate. It must not block.
+	// OnGate, if set, is told when a relay's cell starts or stops dispatching to a gate. It must not block.
 	OnGate func(addr string, using bool)
 
 	// WallClock stamps changes and tokens. Nil means time.Now.

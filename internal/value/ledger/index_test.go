@@ -243,3 +243,18 @@ func TestEveryNodeOfABusyLedgerGetsItsSecondsIndexed(t *testing.T) {
 		})
 	}
 }
+
+func TestAPeriodOfBusySecondsEndsExactly(t *testing.T) {
+	t.Parallel()
+	b := newBare(smallLayout, 4<<20)
+	defer b.db.Close()
+	notices, outcomes := requests(1, 1000)
+	records := slices.Concat(notices, outcomes)
+	for i := range records {
+		records[i].Issued += int64(records[i].ID.Seq / 200)
+	}
+	b.add(records)
+	b.apply(commandClose.with(0, nil))
+	b.applyAll(b.nextRun(t, historyStart))
+	b.requireAsScanned(t, b.scan(t), historyStart+1, historyStart+3)
+}

@@ -86,13 +86,17 @@ func (c *Client) ScanReport(ctx context.Context, q Query, missing Missing) (*Rep
 		t.Levels, all = levels, append(all, t)
 	}
 	q.Head, q.preview = func(info *ebbv1.LedgerInfo) { report.PrunedBefore = info.PrunedBefore }, levels.Learn
+	since, until, wider := unix(q.Since), unix(q.Until), q.withNeighbors(missing)
 	read := func(tallies []*uplift.Tally) error {
-		return c.Scan(ctx, q, func(r *Record) (err error) {
-			if report.Remnants = report.Remnants || r.Issued < report.PrunedBefore; r.Name != "" && len(names) < maxNames {
+		return c.Scan(ctx, wider, func(r *Record) (err error) {
+			add := (*uplift.Tally).Add
+			if r.Issued < since || until != 0 && r.Issued >= until {
+				add = (*uplift.Tally).Witness
+			} else if report.Remnants = report.Remnants || r.Issued < report.PrunedBefore; r.Name != "" && len(names) < maxNames {
 				names[r.Name] = true
 			}
 			for i := 0; i < len(tallies) && err == nil; i++ {
-				err = tallies[i].Add(r)
+				err = add(tallies[i], r)
 			}
 			return err
 		})
@@ -116,6 +120,20 @@ func (c *Client) ScanReport(ctx context.Context, q Query, missing Missing) (*Rep
 	}
 	report.OtherNames = slices.Sorted(maps.Keys(names))
 	return report, err
+}
+
+// withNeighbors widens the period where silence is zero, since a block of IDs that it cuts would seem to have lost notices.
+func (q Query) withNeighbors(missing Missing) Query {
+	if !slices.Contains(slices.Collect(maps.Values(missing)), ebbv1.MissingOutcome_MISSING_OUTCOME_ZERO) {
+		return q
+	}
+	if !q.Since.IsZero() {
+		q.Since = q.Since.Add(-FineTally)
+	}
+	if !q.Until.IsZero() {
+		q.Until = q.Until.Add(FineTally)
+	}
+	return q
 }
 
 // maxNames bounds the memory that a sender of ever new names can cost a scan.

@@ -30,6 +30,8 @@ type Record struct {
 
 	// thinned is the share of such records that a second choice took away.
 	thinned float64
+	// witness says that the record is from outside the period; see [Tally.Witness].
+	witness bool
 }
 
 // refused returns what r says of the plan that its request was refused, if it says anything.

@@ -102,10 +102,17 @@ func (t *Tally) Add(r *Record) error {
 	return nil
 }
 
+// Witness takes a record from just outside the period. It counts for nothing, but shows that its neighbors' notices were not lost.
+func (t *Tally) Witness(record *Record) error {
+	r := *record
+	r.witness = true
+	return t.Add(&r)
+}
+
 // count takes a record into the estimates only if it is fair.
 func (t *Tally) count(record *Record, fair bool) {
 	r := *record
-	if r.HasOutcome = r.HasOutcome && r.Name == t.Name; !r.First && !r.HasOutcome {
+	if r.HasOutcome = r.HasOutcome && r.Name == t.Name; r.witness || !r.First && !r.HasOutcome {
 		return
 	}
 	t.outcomes += int(indicator(r.HasOutcome))
