@@ -104,3 +104,4 @@ The command is `ebb lab sim NAME --hosts 3000 --pairs N --no-more-pairs`. Three 
 | `ordinary-day` | 491f93ee | 3 | pass | 1.014, in zone a | 0.623 | Both checks are met. |
 | The same with its events deleted | 491f93ee | 1 | pass | 1.010 | 0.651 | So the day keeps 0.957. |
 | `wide-store` | 491f93ee | 3 | pass | 1.021 | 0.353 | It has 0.467 at 25 hosts. The loss was not traced. |
+| `wide-store` | 9bd5ef10 | 1 | pass | 1.021 | 0.359 | This has bids for the store, and congestion prices. |

@@ -131,3 +131,9 @@ The reviewer was a model, and wrote none of these changes. *Read* means judged f
 | The rig's store, with one polling thread | Closer to the lab's contract, but not exact. Two tries sent it 400 calls of 3 ms in bursts, and abandoned each after 2 ms. It ran 388 and 400, with 10 and 2 out of order. With two threads it ran 312 and 325, with 18 and 19. No gate moved. **It [uses less of its core](a-store-with-one-thread.md)**, so harvests from before and after do not compare. |
 
 One gap: `TestIndexesSayWhatAScanDoes` passes at its default seeds if `readPart` adds the sums of the second after a report's end. A scratch test that ended a report among busy seconds caught that, and the product passed it.
+It is now `TestAPeriodOfBusySecondsEndsExactly`.
+
+Two changes came later:
+
+- 121 more tests are behind `slowtest.Sweep`, for [the time on two cores](test-time-on-two-cores.md). That makes 314 of about 1,670. CI runs them as before.
+- `TestExtraWorkStaysInItsZoneAndOutlivesTheZonesRelay` failed in 2 of 300 runs on busy cores. It kept only a relay's last event about a gate, but a gate that moves is in two cells for a moment. It now counts the cells, and passed 600 of 600.
