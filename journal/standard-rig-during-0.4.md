@@ -74,3 +74,41 @@ Between 12 and 14% of `heavy` attempts were late from 20 s on, so that problem r
 | 1003 | 0.634 | 0.675 | 0.5 and 0.4 |
 
 The gain of 0.06 is all from `deep`: 0.206 against 0.149. It wastes three times as much CPU, 1.5 cores against 0.5.
+
+## `wide-store` after a null run
+
+**Question.** Does [the break of `wide-store`](a-store-with-one-thread.md#with-polling) repeat, and does the machine do as much alone?
+
+All runs used b6d64180 on one fresh VM of the same kind, in an order fixed beforehand. Each was `ebb lab run SCENARIO --pairs 1 --no-more-pairs --out DIR`, with `--add` after a scenario's first pair.
+`ebb lab check` judged each pair alone, from a copy. The two warm-ups had `--duration 45`. Time ran out before the third pair of `synchronized-raise`, and before `moving-tail`.
+
+| Run | Seed | Latency | p99, whole and worst window | Harvest | Void windows | Stolen, s: control, treated |
+|---|---|---|---|---|---|---|
+| `steady`, warm-up | 1001 | inconclusive, with the whole run **broken** | 2.393, 2.393 | 0.599 | 19% | 0.3, 26.5 |
+| | 1002 | holds | 0.969, 1.021 | 0.622 | 0 | 2.0, 1.0 |
+| `wide-store --null` | 3004 | holds | 1.014, 1.082 | | 0 | 0.5, 0.5 |
+| | 3005 | inconclusive, **broken** from 66 to 71 s | 1.026, 1.250 | | 0 | 0.5, 10.9 |
+| | 3006 | holds | 1.015, 1.078 | | 0 | 0.4, 0.4 |
+| | Pooled | inconclusive | 1.019, 1.131 | | 0 | |
+| `wide-store` | 3004 | holds | 0.971, 1.059 | 0.442 | 0 | 0.5, 0.5 |
+| | 3005 | holds | 0.982, 1.060 | 0.423 | 0 | 0.4, 0.6 |
+| | 3006 | inconclusive: 13 of 1,165 over, as the neighbor starts | 1.004, 1.129 | 0.439 | 0 | 0.3, 0.8 |
+| | Pooled | **holds** | 0.987, 1.040 | 0.434 | 0 | |
+| `bottleneck-shift` | 1005 | inconclusive: 3 of the hot shard's 269 over, as it cools | 0.958, 1.026 | 0.526 | 0 | 0.4, 0.7 |
+| | 1006 | inconclusive, **broken** from 97 to 102 s | 1.010, 1.209 | 0.423 | 8.5% | 1.3, 24.6 |
+| | 1007 | holds | 0.968, 1.029 | 0.509 | 0 | 0.3, 2.4 |
+| | Pooled | **holds** | 0.978, 1.039 | 0.486 | 2.8% | |
+| `synchronized-raise` | 1006 | holds | 0.986, 1.065 | 0.545 | 0.8% | 0.4, 17.1 |
+| | 1007 | inconclusive, with the whole run **broken** | 3.272, 3.272 | 0.289 | 65% | 47.8, 452.5 |
+| | Pooled | inconclusive, with the whole run **broken** | 2.566, 2.566 | 0.417 | 33% | |
+
+The worst window may be the whole run. No request failed, and no other promise was broken or inconclusive. [The manual](../docs/harvest.md#real-processes) has the pooled medians, waste and CPU.
+
+- **`wide-store` did not break again**, on the same seeds, so no interleaved run was made. Its excess of slow requests was 1, against 118 for its controls and 63 for the null run.
+- **The machine alone can break a window.** In null 3005, a shard lost 230 ms of the second from 68 s. The earlier broken half lost about as much in all: 12.9 s against 10.9.
+  That makes the machine a likely cause, but that was another build and VM, so **the earlier failure stands**.
+- **All three scenarios missed their harvest targets**, of 0.45, 0.50 and 0.50. `bottleneck-shift` met its target in the two quiet pairs. In the other, a serving host lost 220 ms in the second before the broken window.
+- **`synchronized-raise` missed its checks.** Coverage swung by 0.78 in the first pair, against a limit of 0.20. Pooled, the swing was 1.25, and the overshoots were 1.40 and 1.22 against 1.15. Neither pair was quiet, so the cause is not shown.
+- **Stolen time fell mostly on halves with extra work.** Four of those ten lost over 15 s, against one of the other 16. Extra work [can raise it](stolen-time.md), so stolen time does not clear Ebb.
+
+In the manual, these replace single inconclusive pairs of earlier builds, which harvested 0.500 in `bottleneck-shift` and 0.591 in `synchronized-raise`.
