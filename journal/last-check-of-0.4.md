@@ -3,7 +3,7 @@
 A tester, a model that wrote none of the code, recorded what Go and Python clients sent and got under load, and checked that with a checker of its own. **It found no breach in ten runs.** The checker caught 15 of 15 doctored records.
 
 These counts are of the four runs at 8c62f6c. They had three zones, and three, five or split-role servers. Servers, agents and whole zones met 187 kills, 201 pauses, 44 cut links, 8 empty disks and 9 old ones.
-Three more runs were of 8a0b7fe, which has the last change to the product, and three of 8f072b5.
+Three more runs were of 8a0b7fe, and three of 8f072b5. It was [repeated after later changes](#repeated-on-the-last-code).
 
 | Promise | Evidence |
 |---|---|
@@ -16,7 +16,7 @@ Three more runs were of 8a0b7fe, which has the last change to the product, and t
 | Stop | 11 stops of everything, 10 of a plan and 3 of a zone. They awaited 24 handlers that ignored their cancellation. |
 | A reply is held at most 5 ms past its cutoff | **Not shown**, on a loaded machine. 263 replies were later. All 36 that were over 20 ms late came with a stall of their process. |
 
-Before those runs, the tester twice loosened its rule on holds, after it had flagged 8 replies. It had allowed no wait where no plan ran, but the promise allows one until the cutoff. Nobody reviewed that.
+Before those runs, the tester twice loosened its rule on holds, after it had flagged 8 replies. It had allowed no wait where no plan ran, but the promise allows one until the cutoff.
 One of those was a `holdout` reply that waited 94 ms for a paused relay.
 
 The check left out p99, scale, Java, the proxy, the front, stores, TLS, power loss, damaged disks, clock steps, replacing a member, backups, prunes, upgrades and estimates.
@@ -28,7 +28,7 @@ It found [partial asyncio plans that were served](a-plan-takes-every-step.md#no-
 
 ## Real processes
 
-[The latest rows](../docs/harvest.md#real-processes) are of 670a35a. Afterwards only the Python client and a help text changed.
+[The rows](../docs/harvest.md#real-processes) of `steady`, `mass-reclaim` and `mass-stall` are of 670a35a, before the dispatcher's congestion prices.
 The one pair of `synchronized-raise` had 1.30% of a window's baseline replies over the limit, which is within chance.
 One run of the recommender with `--side-call-ms 0` had a p99 ratio of 0.93 while ramping up, with 96% of requests `starved`. Its later phases were not kept.
 
@@ -45,9 +45,27 @@ At 08044a7, all 13 repro scripts pass, and 141 of the 153 cases hold. These are 
 | `one-outlier-brings-harmful-plan-back` | Could not test | Its harmful plan was not withdrawn in the time that it allows. The cause was not traced. |
 | `python-recorder-dead-after-fork` | Could not test | It needs the package requests, and holds with it. |
 
+## Repeated on the last code
+
+A second tester, also a model, agreed with both changes to the rule on holds, but noted that it tolerates 20 ms where 5 are promised. It added rules for the median hold, cutoffs and unheard gates, which nobody reviewed.
+
+| Seed | Code | Result |
+|---|---|---|
+| 501 and 503 | Up to f089b1e | Passed. In 503, 3 of 174,122 replies were held over 5 ms. |
+| 502 | The same | **Failed.** One of 182,705 replies, which had no plan, left 20.4 ms after its baseline. The machine's load was 43 on 32 cores, which is the likely cause. It was not run again. |
+| 504 | 5989a4b, which has the last change to the product | Passed, with 7 replies held over 5 ms. |
+
+It also followed the manual through upgrades, a rollback, imports and reports, and found three bugs. [A scan that dropped requests](bugs/bug-scan-drops-requests-at-its-edges.md) is fixed, and [a zone's stop](bugs/bug-scoped-stop-counts-no-unheard-gate.md) is a known issue. A member with an old disk and no id stays out of its group instead of exiting, as the manual now says.
+Two leads were seen once each: with all replicas gone, one zone's advice merged into another's; and under `ebb limit 0%` a new leader gave no advice.
+
+Of the 153 cases, 143 hold. The first 96 ran just before the last fix. Nine of the others are in the table above. The tenth, `idle-connections-hold-workers`, could not test because of stolen time.
+`one-outlier-brings-harmful-plan-back` holds this time. It needs a withdrawal within 15 s, which the always-valid bound does not always give.
+
+Twelve of the 13 repro scripts pass. **`idle-streams` failed**, and did so in 4 of 9 runs in all, and in 3 of 5 at 491f93e, on a busy machine. Its coverage swings between 0 and 83% before the streams open, too, and they count as only 5% busy. So its own bug is not back, but the swings were not traced.
+
 ## What was left out
 
-- Getting a cold `taskset -c 0-1 go test ./...` back under 300 s. It passes in 333 s, most of it compiling and linking.
+- Getting a cold `go test ./...` on two cores [under 300 s](test-time-on-two-cores.md).
 - `full-size-day`, `steady` and `deep-rich` at 3,000 simulated hosts on the last code, and 3,000 timed hosts on real sockets.
-- Three pairs against the peers, the comparison on grpc-go, and alternation with the first working version.
-- Tests that reach four stated limits: 16,384 connections, 100,000 rows of a report, 128 sets of weights and 4 GiB of log.
+- Three pairs against the peers, and the comparison on grpc-go.
+- The Go, Python and Java guides on the last code.

@@ -156,3 +156,13 @@ With more code and tests, a cold run took 333 s on a quiet machine. These are al
 - Generic code is 10.8 of 26.7 MB, but no one type or function has over 0.7 MB. Pebble's trees and maps together put about 2 MB into 18 packages.
 - Only four packages are compiled again for another's tests, which costs 1 s.
 - Profiles of six slow test programs were flat. In `cmd/ebb`, writing each ledger's 64 MiB of ballast took a sixth of the test process's CPU.
+
+Each test of the 23 slowest packages was then timed alone. Of those over 0.3 CPU seconds or 1.6 s, 121 went behind `Sweep`, and about 40 that cover a main feature stayed.
+
+| Build | Machine | Wall time | CPU time |
+|---|---|---|---|
+| Before that | Busy | 363 s | 673 s |
+| After it | Busy | 330 s, with a test that failed after 60 s | 613 s |
+| 5989a4b, with that test mended | A load of 6, with some time stolen | **308 s** | 588 s |
+
+The packages' test times now sum to 90 s. It still misses, and what is left is the build.
