@@ -58,7 +58,7 @@ A second tester, also a model, agreed with both changes to the rule on holds, bu
 It also followed the manual through upgrades, a rollback, imports and reports, and found three bugs. [A scan that dropped requests](bugs/bug-scan-drops-requests-at-its-edges.md) is fixed, and [a zone's stop](bugs/bug-scoped-stop-counts-no-unheard-gate.md) is a known issue. A member with an old disk and no id stays out of its group instead of exiting, as the manual now says.
 Two leads were seen once each: with all replicas gone, one zone's advice merged into another's; and under `ebb limit 0%` a new leader gave no advice.
 
-Of the 153 cases, 143 hold. The first 96 ran just before the last fix. Nine of the others are in the table above. The tenth, `idle-connections-hold-workers`, could not test because of stolen time.
+Of the 153 cases, 143 hold. The first 96 ran just before the last fix. Nine of the others are in the table above. The tenth, `idle-connections-hold-workers`, could not test because of stolen time, and held on an idle machine.
 `one-outlier-brings-harmful-plan-back` holds this time. It needs a withdrawal within 15 s, which the always-valid bound does not always give.
 
 Twelve of the 13 repro scripts pass. **`idle-streams` failed**, and did so in 4 of 9 runs in all, and in 3 of 5 at 491f93e, on a busy machine. Its coverage swings between 0 and 83% before the streams open, too, and they count as only 5% busy. So its own bug is not back, but the swings were not traced.
