@@ -313,9 +313,11 @@ type Bequest struct {
 	// The configuration in force, as it was written.
 	Config []byte `protobuf:"bytes,2,opt,name=config,proto3" json:"config,omitempty"`
 	// The key that tokens are signed with.
-	Key           []byte             `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
-	Withdrawals   []*SavedWithdrawal `protobuf:"bytes,4,rep,name=withdrawals,proto3" json:"withdrawals,omitempty"`
-	Costs         []*PlanCost        `protobuf:"bytes,5,rep,name=costs,proto3" json:"costs,omitempty"`
+	Key         []byte             `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	Withdrawals []*SavedWithdrawal `protobuf:"bytes,4,rep,name=withdrawals,proto3" json:"withdrawals,omitempty"`
+	Costs       []*PlanCost        `protobuf:"bytes,5,rep,name=costs,proto3" json:"costs,omitempty"`
+	// One for each service, without the withdrawals that are above.
+	Belongings    []*Belongings `protobuf:"bytes,6,rep,name=belongings,proto3" json:"belongings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -385,12 +387,21 @@ func (x *Bequest) GetCosts() []*PlanCost {
 	return nil
 }
 
+func (x *Bequest) GetBelongings() []*Belongings {
+	if x != nil {
+		return x.Belongings
+	}
+	return nil
+}
+
 type InheritRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Withdrawals []*SavedWithdrawal     `protobuf:"bytes,1,rep,name=withdrawals,proto3" json:"withdrawals,omitempty"`
 	// The other cluster's signing key, if this one is to hash users as that one did.
-	UserKey       []byte      `protobuf:"bytes,2,opt,name=user_key,json=userKey,proto3" json:"user_key,omitempty"`
-	Costs         []*PlanCost `protobuf:"bytes,3,rep,name=costs,proto3" json:"costs,omitempty"`
+	UserKey []byte      `protobuf:"bytes,2,opt,name=user_key,json=userKey,proto3" json:"user_key,omitempty"`
+	Costs   []*PlanCost `protobuf:"bytes,3,rep,name=costs,proto3" json:"costs,omitempty"`
+	// Their totals of cost are not read, since costs has those by origin.
+	Belongings    []*Belongings `protobuf:"bytes,4,rep,name=belongings,proto3" json:"belongings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -442,6 +453,13 @@ func (x *InheritRequest) GetUserKey() []byte {
 func (x *InheritRequest) GetCosts() []*PlanCost {
 	if x != nil {
 		return x.Costs
+	}
+	return nil
+}
+
+func (x *InheritRequest) GetBelongings() []*Belongings {
+	if x != nil {
+		return x.Belongings
 	}
 	return nil
 }
@@ -990,7 +1008,10 @@ type ChangeRequest struct {
 	Plan string `protobuf:"bytes,40,opt,name=plan,proto3" json:"plan,omitempty"`
 	Zone string `protobuf:"bytes,41,opt,name=zone,proto3" json:"zone,omitempty"`
 	// For CONFIG_AFTER. Zero is a cluster that has never had a configuration.
-	After         uint64 `protobuf:"varint,42,opt,name=after,proto3" json:"after,omitempty"`
+	After uint64 `protobuf:"varint,42,opt,name=after,proto3" json:"after,omitempty"`
+	// The last change that the sender knew of. A request that would loosen or replace what a later one set is refused
+	// with ABORTED, since its sender may have given it up long ago.
+	Seen          *uint64 `protobuf:"varint,43,opt,name=seen,proto3,oneof" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1091,6 +1112,13 @@ func (x *ChangeRequest) GetZone() string {
 func (x *ChangeRequest) GetAfter() uint64 {
 	if x != nil {
 		return x.After
+	}
+	return 0
+}
+
+func (x *ChangeRequest) GetSeen() uint64 {
+	if x != nil && x.Seen != nil {
+		return *x.Seen
 	}
 	return 0
 }
@@ -1498,6 +1526,42 @@ func (x *OverrunningGate) GetAddr() string {
 	return ""
 }
 
+type GetControlsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetControlsRequest) Reset() {
+	*x = GetControlsRequest{}
+	mi := &file_ebb_v1_admin_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetControlsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetControlsRequest) ProtoMessage() {}
+
+func (x *GetControlsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_admin_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetControlsRequest.ProtoReflect.Descriptor instead.
+func (*GetControlsRequest) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{18}
+}
+
 type GetConfigRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Zero is the configuration in force.
@@ -1508,7 +1572,7 @@ type GetConfigRequest struct {
 
 func (x *GetConfigRequest) Reset() {
 	*x = GetConfigRequest{}
-	mi := &file_ebb_v1_admin_proto_msgTypes[18]
+	mi := &file_ebb_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1520,7 +1584,7 @@ func (x *GetConfigRequest) String() string {
 func (*GetConfigRequest) ProtoMessage() {}
 
 func (x *GetConfigRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_admin_proto_msgTypes[18]
+	mi := &file_ebb_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1533,7 +1597,7 @@ func (x *GetConfigRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConfigRequest.ProtoReflect.Descriptor instead.
 func (*GetConfigRequest) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetConfigRequest) GetNumber() uint64 {
@@ -1555,7 +1619,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_ebb_v1_admin_proto_msgTypes[19]
+	mi := &file_ebb_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1567,7 +1631,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_admin_proto_msgTypes[19]
+	mi := &file_ebb_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1580,7 +1644,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *HistoryRequest) GetBefore() uint64 {
@@ -1607,7 +1671,7 @@ type HistoryResponse struct {
 
 func (x *HistoryResponse) Reset() {
 	*x = HistoryResponse{}
-	mi := &file_ebb_v1_admin_proto_msgTypes[20]
+	mi := &file_ebb_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1619,7 +1683,7 @@ func (x *HistoryResponse) String() string {
 func (*HistoryResponse) ProtoMessage() {}
 
 func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_admin_proto_msgTypes[20]
+	mi := &file_ebb_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1632,7 +1696,7 @@ func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryResponse.ProtoReflect.Descriptor instead.
 func (*HistoryResponse) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *HistoryResponse) GetChanges() []*LoggedChange {
@@ -1660,7 +1724,7 @@ type ControllerCommand struct {
 
 func (x *ControllerCommand) Reset() {
 	*x = ControllerCommand{}
-	mi := &file_ebb_v1_admin_proto_msgTypes[21]
+	mi := &file_ebb_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1672,7 +1736,7 @@ func (x *ControllerCommand) String() string {
 func (*ControllerCommand) ProtoMessage() {}
 
 func (x *ControllerCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_admin_proto_msgTypes[21]
+	mi := &file_ebb_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1685,7 +1749,7 @@ func (x *ControllerCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerCommand.ProtoReflect.Descriptor instead.
 func (*ControllerCommand) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ControllerCommand) GetFormat() uint32 {
@@ -1790,7 +1854,7 @@ type ControllerState struct {
 
 func (x *ControllerState) Reset() {
 	*x = ControllerState{}
-	mi := &file_ebb_v1_admin_proto_msgTypes[22]
+	mi := &file_ebb_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1802,7 +1866,7 @@ func (x *ControllerState) String() string {
 func (*ControllerState) ProtoMessage() {}
 
 func (x *ControllerState) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_admin_proto_msgTypes[22]
+	mi := &file_ebb_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1815,7 +1879,7 @@ func (x *ControllerState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerState.ProtoReflect.Descriptor instead.
 func (*ControllerState) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ControllerState) GetFormat() uint32 {
@@ -1868,17 +1932,23 @@ const file_ebb_v1_admin_proto_rawDesc = "" +
 	"ledgerHeld\x12\x1f\n" +
 	"\vrequires_id\x18\f \x01(\bR\n" +
 	"requiresId\"\x11\n" +
-	"\x0fBequeathRequest\"\xc4\x01\n" +
+	"\x0fBequeathRequest\"\xf8\x01\n" +
 	"\aBequest\x12,\n" +
 	"\bcontrols\x18\x01 \x01(\v2\x10.ebb.v1.ControlsR\bcontrols\x12\x16\n" +
 	"\x06config\x18\x02 \x01(\fR\x06config\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\fR\x03key\x129\n" +
 	"\vwithdrawals\x18\x04 \x03(\v2\x17.ebb.v1.SavedWithdrawalR\vwithdrawals\x12&\n" +
-	"\x05costs\x18\x05 \x03(\v2\x10.ebb.v1.PlanCostR\x05costs\"\x8e\x01\n" +
+	"\x05costs\x18\x05 \x03(\v2\x10.ebb.v1.PlanCostR\x05costs\x122\n" +
+	"\n" +
+	"belongings\x18\x06 \x03(\v2\x12.ebb.v1.BelongingsR\n" +
+	"belongings\"\xc2\x01\n" +
 	"\x0eInheritRequest\x129\n" +
 	"\vwithdrawals\x18\x01 \x03(\v2\x17.ebb.v1.SavedWithdrawalR\vwithdrawals\x12\x19\n" +
 	"\buser_key\x18\x02 \x01(\fR\auserKey\x12&\n" +
-	"\x05costs\x18\x03 \x03(\v2\x10.ebb.v1.PlanCostR\x05costs\"\x11\n" +
+	"\x05costs\x18\x03 \x03(\v2\x10.ebb.v1.PlanCostR\x05costs\x122\n" +
+	"\n" +
+	"belongings\x18\x04 \x03(\v2\x12.ebb.v1.BelongingsR\n" +
+	"belongings\"\x11\n" +
 	"\x0fInheritResponse\"0\n" +
 	"\x14ClusterStatusRequest\x12\x18\n" +
 	"\aservice\x18( \x01(\tR\aservice\"\xa2\x04\n" +
@@ -1927,7 +1997,7 @@ const file_ebb_v1_admin_proto_rawDesc = "" +
 	"\x05limit\x18\x04 \x01(\x01R\x05limit\x12,\n" +
 	"\x06scoped\x18( \x03(\v2\x14.ebb.v1.LoggedChangeR\x06scoped\"$\n" +
 	"\x0eExplainRequest\x12\x12\n" +
-	"\x04plan\x18\x01 \x01(\tR\x04plan\"\xf1\x01\n" +
+	"\x04plan\x18\x01 \x01(\tR\x04plan\"\x93\x02\n" +
 	"\rChangeRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12&\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x12.ebb.v1.ChangeKindR\x04kind\x12\x10\n" +
@@ -1938,7 +2008,9 @@ const file_ebb_v1_admin_proto_rawDesc = "" +
 	"\x05limit\x18\a \x01(\x01R\x05limit\x12\x12\n" +
 	"\x04plan\x18( \x01(\tR\x04plan\x12\x12\n" +
 	"\x04zone\x18) \x01(\tR\x04zone\x12\x14\n" +
-	"\x05after\x18* \x01(\x04R\x05after\"\x8e\x01\n" +
+	"\x05after\x18* \x01(\x04R\x05after\x12\x17\n" +
+	"\x04seen\x18+ \x01(\x04H\x00R\x04seen\x88\x01\x01B\a\n" +
+	"\x05_seen\"\x8e\x01\n" +
 	"\x0eChangeResponse\x12,\n" +
 	"\x06change\x18\x01 \x01(\v2\x14.ebb.v1.LoggedChangeR\x06change\x12,\n" +
 	"\bcontrols\x18\x02 \x01(\v2\x10.ebb.v1.ControlsR\bcontrols\x12 \n" +
@@ -1969,7 +2041,8 @@ const file_ebb_v1_admin_proto_rawDesc = "" +
 	"\x0eworking_relays\x18\x14 \x01(\rR\rworkingRelays\"9\n" +
 	"\x0fOverrunningGate\x12\x12\n" +
 	"\x04pool\x18\x01 \x01(\tR\x04pool\x12\x12\n" +
-	"\x04addr\x18\x02 \x01(\tR\x04addr\"*\n" +
+	"\x04addr\x18\x02 \x01(\tR\x04addr\"\x14\n" +
+	"\x12GetControlsRequest\"*\n" +
 	"\x10GetConfigRequest\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\">\n" +
 	"\x0eHistoryRequest\x12\x16\n" +
@@ -2003,13 +2076,14 @@ const file_ebb_v1_admin_proto_rawDesc = "" +
 	"\x17CHANGE_KIND_SCOPED_STOP\x10(\x12\x1d\n" +
 	"\x19CHANGE_KIND_SCOPED_RESUME\x10)\x12\x1c\n" +
 	"\x18CHANGE_KIND_SCOPED_LIMIT\x10*\x12\x1c\n" +
-	"\x18CHANGE_KIND_CONFIG_AFTER\x10+2\x8e\x04\n" +
+	"\x18CHANGE_KIND_CONFIG_AFTER\x10+2\xcb\x04\n" +
 	"\x05Admin\x121\n" +
 	"\x06Locate\x12\x15.ebb.v1.LocateRequest\x1a\x10.ebb.v1.Location\x12=\n" +
 	"\x06Status\x12\x1c.ebb.v1.ClusterStatusRequest\x1a\x15.ebb.v1.ClusterStatus\x126\n" +
 	"\aExplain\x12\x16.ebb.v1.ExplainRequest\x1a\x13.ebb.v1.Explanation\x127\n" +
 	"\x06Change\x12\x15.ebb.v1.ChangeRequest\x1a\x16.ebb.v1.ChangeResponse\x127\n" +
 	"\aConfirm\x12\x16.ebb.v1.ConfirmRequest\x1a\x14.ebb.v1.Confirmation\x12;\n" +
+	"\vGetControls\x12\x1a.ebb.v1.GetControlsRequest\x1a\x10.ebb.v1.Controls\x12;\n" +
 	"\tGetConfig\x12\x18.ebb.v1.GetConfigRequest\x1a\x14.ebb.v1.LoggedChange\x12:\n" +
 	"\aHistory\x12\x16.ebb.v1.HistoryRequest\x1a\x17.ebb.v1.HistoryResponse\x124\n" +
 	"\bBequeath\x12\x17.ebb.v1.BequeathRequest\x1a\x0f.ebb.v1.Bequest\x12:\n" +
@@ -2028,7 +2102,7 @@ func file_ebb_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_ebb_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ebb_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_ebb_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_ebb_v1_admin_proto_goTypes = []any{
 	(ChangeKind)(0),              // 0: ebb.v1.ChangeKind
 	(*LocateRequest)(nil),        // 1: ebb.v1.LocateRequest
@@ -2049,65 +2123,71 @@ var file_ebb_v1_admin_proto_goTypes = []any{
 	(*ConfirmRequest)(nil),       // 16: ebb.v1.ConfirmRequest
 	(*Confirmation)(nil),         // 17: ebb.v1.Confirmation
 	(*OverrunningGate)(nil),      // 18: ebb.v1.OverrunningGate
-	(*GetConfigRequest)(nil),     // 19: ebb.v1.GetConfigRequest
-	(*HistoryRequest)(nil),       // 20: ebb.v1.HistoryRequest
-	(*HistoryResponse)(nil),      // 21: ebb.v1.HistoryResponse
-	(*ControllerCommand)(nil),    // 22: ebb.v1.ControllerCommand
-	(*ControllerState)(nil),      // 23: ebb.v1.ControllerState
-	nil,                          // 24: ebb.v1.ClusterStatus.GrantedEntry
-	nil,                          // 25: ebb.v1.ServiceStatus.PortionsEntry
-	(*SavedWithdrawal)(nil),      // 26: ebb.v1.SavedWithdrawal
-	(*PlanCost)(nil),             // 27: ebb.v1.PlanCost
-	(*PolicyStatus)(nil),         // 28: ebb.v1.PolicyStatus
-	(*PolicyState)(nil),          // 29: ebb.v1.PolicyState
-	(*Explanation)(nil),          // 30: ebb.v1.Explanation
+	(*GetControlsRequest)(nil),   // 19: ebb.v1.GetControlsRequest
+	(*GetConfigRequest)(nil),     // 20: ebb.v1.GetConfigRequest
+	(*HistoryRequest)(nil),       // 21: ebb.v1.HistoryRequest
+	(*HistoryResponse)(nil),      // 22: ebb.v1.HistoryResponse
+	(*ControllerCommand)(nil),    // 23: ebb.v1.ControllerCommand
+	(*ControllerState)(nil),      // 24: ebb.v1.ControllerState
+	nil,                          // 25: ebb.v1.ClusterStatus.GrantedEntry
+	nil,                          // 26: ebb.v1.ServiceStatus.PortionsEntry
+	(*SavedWithdrawal)(nil),      // 27: ebb.v1.SavedWithdrawal
+	(*PlanCost)(nil),             // 28: ebb.v1.PlanCost
+	(*Belongings)(nil),           // 29: ebb.v1.Belongings
+	(*PolicyStatus)(nil),         // 30: ebb.v1.PolicyStatus
+	(*PolicyState)(nil),          // 31: ebb.v1.PolicyState
+	(*Explanation)(nil),          // 32: ebb.v1.Explanation
 }
 var file_ebb_v1_admin_proto_depIdxs = []int32{
 	11, // 0: ebb.v1.Bequest.controls:type_name -> ebb.v1.Controls
-	26, // 1: ebb.v1.Bequest.withdrawals:type_name -> ebb.v1.SavedWithdrawal
-	27, // 2: ebb.v1.Bequest.costs:type_name -> ebb.v1.PlanCost
-	26, // 3: ebb.v1.InheritRequest.withdrawals:type_name -> ebb.v1.SavedWithdrawal
-	27, // 4: ebb.v1.InheritRequest.costs:type_name -> ebb.v1.PlanCost
-	11, // 5: ebb.v1.ClusterStatus.controls:type_name -> ebb.v1.Controls
-	28, // 6: ebb.v1.ClusterStatus.policy:type_name -> ebb.v1.PolicyStatus
-	24, // 7: ebb.v1.ClusterStatus.granted:type_name -> ebb.v1.ClusterStatus.GrantedEntry
-	10, // 8: ebb.v1.ClusterStatus.zones:type_name -> ebb.v1.ZoneStatus
-	9,  // 9: ebb.v1.ClusterStatus.services:type_name -> ebb.v1.ServiceStatus
-	25, // 10: ebb.v1.ServiceStatus.portions:type_name -> ebb.v1.ServiceStatus.PortionsEntry
-	15, // 11: ebb.v1.Controls.stop:type_name -> ebb.v1.LoggedChange
-	15, // 12: ebb.v1.Controls.scoped:type_name -> ebb.v1.LoggedChange
-	0,  // 13: ebb.v1.ChangeRequest.kind:type_name -> ebb.v1.ChangeKind
-	15, // 14: ebb.v1.ChangeResponse.change:type_name -> ebb.v1.LoggedChange
-	11, // 15: ebb.v1.ChangeResponse.controls:type_name -> ebb.v1.Controls
-	0,  // 16: ebb.v1.LoggedChange.kind:type_name -> ebb.v1.ChangeKind
-	18, // 17: ebb.v1.Confirmation.overrunning:type_name -> ebb.v1.OverrunningGate
-	15, // 18: ebb.v1.HistoryResponse.changes:type_name -> ebb.v1.LoggedChange
-	13, // 19: ebb.v1.ControllerCommand.change:type_name -> ebb.v1.ChangeRequest
-	29, // 20: ebb.v1.ControllerCommand.save:type_name -> ebb.v1.PolicyState
-	11, // 21: ebb.v1.ControllerState.controls:type_name -> ebb.v1.Controls
-	1,  // 22: ebb.v1.Admin.Locate:input_type -> ebb.v1.LocateRequest
-	7,  // 23: ebb.v1.Admin.Status:input_type -> ebb.v1.ClusterStatusRequest
-	12, // 24: ebb.v1.Admin.Explain:input_type -> ebb.v1.ExplainRequest
-	13, // 25: ebb.v1.Admin.Change:input_type -> ebb.v1.ChangeRequest
-	16, // 26: ebb.v1.Admin.Confirm:input_type -> ebb.v1.ConfirmRequest
-	19, // 27: ebb.v1.Admin.GetConfig:input_type -> ebb.v1.GetConfigRequest
-	20, // 28: ebb.v1.Admin.History:input_type -> ebb.v1.HistoryRequest
-	3,  // 29: ebb.v1.Admin.Bequeath:input_type -> ebb.v1.BequeathRequest
-	5,  // 30: ebb.v1.Admin.Inherit:input_type -> ebb.v1.InheritRequest
-	2,  // 31: ebb.v1.Admin.Locate:output_type -> ebb.v1.Location
-	8,  // 32: ebb.v1.Admin.Status:output_type -> ebb.v1.ClusterStatus
-	30, // 33: ebb.v1.Admin.Explain:output_type -> ebb.v1.Explanation
-	14, // 34: ebb.v1.Admin.Change:output_type -> ebb.v1.ChangeResponse
-	17, // 35: ebb.v1.Admin.Confirm:output_type -> ebb.v1.Confirmation
-	15, // 36: ebb.v1.Admin.GetConfig:output_type -> ebb.v1.LoggedChange
-	21, // 37: ebb.v1.Admin.History:output_type -> ebb.v1.HistoryResponse
-	4,  // 38: ebb.v1.Admin.Bequeath:output_type -> ebb.v1.Bequest
-	6,  // 39: ebb.v1.Admin.Inherit:output_type -> ebb.v1.InheritResponse
-	31, // [31:40] is the sub-list for method output_type
-	22, // [22:31] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	27, // 1: ebb.v1.Bequest.withdrawals:type_name -> ebb.v1.SavedWithdrawal
+	28, // 2: ebb.v1.Bequest.costs:type_name -> ebb.v1.PlanCost
+	29, // 3: ebb.v1.Bequest.belongings:type_name -> ebb.v1.Belongings
+	27, // 4: ebb.v1.InheritRequest.withdrawals:type_name -> ebb.v1.SavedWithdrawal
+	28, // 5: ebb.v1.InheritRequest.costs:type_name -> ebb.v1.PlanCost
+	29, // 6: ebb.v1.InheritRequest.belongings:type_name -> ebb.v1.Belongings
+	11, // 7: ebb.v1.ClusterStatus.controls:type_name -> ebb.v1.Controls
+	30, // 8: ebb.v1.ClusterStatus.policy:type_name -> ebb.v1.PolicyStatus
+	25, // 9: ebb.v1.ClusterStatus.granted:type_name -> ebb.v1.ClusterStatus.GrantedEntry
+	10, // 10: ebb.v1.ClusterStatus.zones:type_name -> ebb.v1.ZoneStatus
+	9,  // 11: ebb.v1.ClusterStatus.services:type_name -> ebb.v1.ServiceStatus
+	26, // 12: ebb.v1.ServiceStatus.portions:type_name -> ebb.v1.ServiceStatus.PortionsEntry
+	15, // 13: ebb.v1.Controls.stop:type_name -> ebb.v1.LoggedChange
+	15, // 14: ebb.v1.Controls.scoped:type_name -> ebb.v1.LoggedChange
+	0,  // 15: ebb.v1.ChangeRequest.kind:type_name -> ebb.v1.ChangeKind
+	15, // 16: ebb.v1.ChangeResponse.change:type_name -> ebb.v1.LoggedChange
+	11, // 17: ebb.v1.ChangeResponse.controls:type_name -> ebb.v1.Controls
+	0,  // 18: ebb.v1.LoggedChange.kind:type_name -> ebb.v1.ChangeKind
+	18, // 19: ebb.v1.Confirmation.overrunning:type_name -> ebb.v1.OverrunningGate
+	15, // 20: ebb.v1.HistoryResponse.changes:type_name -> ebb.v1.LoggedChange
+	13, // 21: ebb.v1.ControllerCommand.change:type_name -> ebb.v1.ChangeRequest
+	31, // 22: ebb.v1.ControllerCommand.save:type_name -> ebb.v1.PolicyState
+	11, // 23: ebb.v1.ControllerState.controls:type_name -> ebb.v1.Controls
+	1,  // 24: ebb.v1.Admin.Locate:input_type -> ebb.v1.LocateRequest
+	7,  // 25: ebb.v1.Admin.Status:input_type -> ebb.v1.ClusterStatusRequest
+	12, // 26: ebb.v1.Admin.Explain:input_type -> ebb.v1.ExplainRequest
+	13, // 27: ebb.v1.Admin.Change:input_type -> ebb.v1.ChangeRequest
+	16, // 28: ebb.v1.Admin.Confirm:input_type -> ebb.v1.ConfirmRequest
+	19, // 29: ebb.v1.Admin.GetControls:input_type -> ebb.v1.GetControlsRequest
+	20, // 30: ebb.v1.Admin.GetConfig:input_type -> ebb.v1.GetConfigRequest
+	21, // 31: ebb.v1.Admin.History:input_type -> ebb.v1.HistoryRequest
+	3,  // 32: ebb.v1.Admin.Bequeath:input_type -> ebb.v1.BequeathRequest
+	5,  // 33: ebb.v1.Admin.Inherit:input_type -> ebb.v1.InheritRequest
+	2,  // 34: ebb.v1.Admin.Locate:output_type -> ebb.v1.Location
+	8,  // 35: ebb.v1.Admin.Status:output_type -> ebb.v1.ClusterStatus
+	32, // 36: ebb.v1.Admin.Explain:output_type -> ebb.v1.Explanation
+	14, // 37: ebb.v1.Admin.Change:output_type -> ebb.v1.ChangeResponse
+	17, // 38: ebb.v1.Admin.Confirm:output_type -> ebb.v1.Confirmation
+	11, // 39: ebb.v1.Admin.GetControls:output_type -> ebb.v1.Controls
+	15, // 40: ebb.v1.Admin.GetConfig:output_type -> ebb.v1.LoggedChange
+	22, // 41: ebb.v1.Admin.History:output_type -> ebb.v1.HistoryResponse
+	4,  // 42: ebb.v1.Admin.Bequeath:output_type -> ebb.v1.Bequest
+	6,  // 43: ebb.v1.Admin.Inherit:output_type -> ebb.v1.InheritResponse
+	34, // [34:44] is the sub-list for method output_type
+	24, // [24:34] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_admin_proto_init() }
@@ -2117,7 +2197,8 @@ func file_ebb_v1_admin_proto_init() {
 	}
 	file_ebb_v1_status_proto_init()
 	file_ebb_v1_admin_proto_msgTypes[7].OneofWrappers = []any{}
-	file_ebb_v1_admin_proto_msgTypes[21].OneofWrappers = []any{
+	file_ebb_v1_admin_proto_msgTypes[12].OneofWrappers = []any{}
+	file_ebb_v1_admin_proto_msgTypes[22].OneofWrappers = []any{
 		(*ControllerCommand_Inaugurate)(nil),
 		(*ControllerCommand_Change)(nil),
 		(*ControllerCommand_Save)(nil),
@@ -2129,7 +2210,7 @@ func file_ebb_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ebb_v1_admin_proto_rawDesc), len(file_ebb_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,15 +19,16 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Admin_Locate_FullMethodName    = "/ebb.v1.Admin/Locate"
-	Admin_Status_FullMethodName    = "/ebb.v1.Admin/Status"
-	Admin_Explain_FullMethodName   = "/ebb.v1.Admin/Explain"
-	Admin_Change_FullMethodName    = "/ebb.v1.Admin/Change"
-	Admin_Confirm_FullMethodName   = "/ebb.v1.Admin/Confirm"
-	Admin_GetConfig_FullMethodName = "/ebb.v1.Admin/GetConfig"
-	Admin_History_FullMethodName   = "/ebb.v1.Admin/History"
-	Admin_Bequeath_FullMethodName  = "/ebb.v1.Admin/Bequeath"
-	Admin_Inherit_FullMethodName   = "/ebb.v1.Admin/Inherit"
+	Admin_Locate_FullMethodName      = "/ebb.v1.Admin/Locate"
+	Admin_Status_FullMethodName      = "/ebb.v1.Admin/Status"
+	Admin_Explain_FullMethodName     = "/ebb.v1.Admin/Explain"
+	Admin_Change_FullMethodName      = "/ebb.v1.Admin/Change"
+	Admin_Confirm_FullMethodName     = "/ebb.v1.Admin/Confirm"
+	Admin_GetControls_FullMethodName = "/ebb.v1.Admin/GetControls"
+	Admin_GetConfig_FullMethodName   = "/ebb.v1.Admin/GetConfig"
+	Admin_History_FullMethodName     = "/ebb.v1.Admin/History"
+	Admin_Bequeath_FullMethodName    = "/ebb.v1.Admin/Bequeath"
+	Admin_Inherit_FullMethodName     = "/ebb.v1.Admin/Inherit"
 )
 
 // AdminClient is the client API for Admin service.
@@ -46,11 +47,13 @@ type AdminClient interface {
 	Change(ctx context.Context, in *ChangeRequest, opts ...grpc.CallOption) (*ChangeResponse, error)
 	// Confirm says how far a stop has reached.
 	Confirm(ctx context.Context, in *ConfirmRequest, opts ...grpc.CallOption) (*Confirmation, error)
+	// GetControls never waits for the policy or for a write. Version 0.4 lacks it.
+	GetControls(ctx context.Context, in *GetControlsRequest, opts ...grpc.CallOption) (*Controls, error)
 	GetConfig(ctx context.Context, in *GetConfigRequest, opts ...grpc.CallOption) (*LoggedChange, error)
 	History(ctx context.Context, in *HistoryRequest, opts ...grpc.CallOption) (*HistoryResponse, error)
 	// Bequeath gives an import what the controllers hold. It answers on a retired cluster too. Role: operator.
 	Bequeath(ctx context.Context, in *BequeathRequest, opts ...grpc.CallOption) (*Bequest, error)
-	// Inherit adds another cluster's withdrawals and costs, and returns once a majority has synced them. Role: operator.
+	// Inherit adds what another cluster's plans have learned and cost, and returns once a majority has synced them. Role: operator.
 	Inherit(ctx context.Context, in *InheritRequest, opts ...grpc.CallOption) (*InheritResponse, error)
 }
 
@@ -106,6 +109,16 @@ func (c *adminClient) Confirm(ctx context.Context, in *ConfirmRequest, opts ...g
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Confirmation)
 	err := c.cc.Invoke(ctx, Admin_Confirm_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) GetControls(ctx context.Context, in *GetControlsRequest, opts ...grpc.CallOption) (*Controls, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Controls)
+	err := c.cc.Invoke(ctx, Admin_GetControls_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -168,11 +181,13 @@ type AdminServer interface {
 	Change(context.Context, *ChangeRequest) (*ChangeResponse, error)
 	// Confirm says how far a stop has reached.
 	Confirm(context.Context, *ConfirmRequest) (*Confirmation, error)
+	// GetControls never waits for the policy or for a write. Version 0.4 lacks it.
+	GetControls(context.Context, *GetControlsRequest) (*Controls, error)
 	GetConfig(context.Context, *GetConfigRequest) (*LoggedChange, error)
 	History(context.Context, *HistoryRequest) (*HistoryResponse, error)
 	// Bequeath gives an import what the controllers hold. It answers on a retired cluster too. Role: operator.
 	Bequeath(context.Context, *BequeathRequest) (*Bequest, error)
-	// Inherit adds another cluster's withdrawals and costs, and returns once a majority has synced them. Role: operator.
+	// Inherit adds what another cluster's plans have learned and cost, and returns once a majority has synced them. Role: operator.
 	Inherit(context.Context, *InheritRequest) (*InheritResponse, error)
 	mustEmbedUnimplementedAdminServer()
 }
@@ -198,6 +213,9 @@ func (UnimplementedAdminServer) Change(context.Context, *ChangeRequest) (*Change
 }
 func (UnimplementedAdminServer) Confirm(context.Context, *ConfirmRequest) (*Confirmation, error) {
 	return nil, status.Error(codes.Unimplemented, "method Confirm not implemented")
+}
+func (UnimplementedAdminServer) GetControls(context.Context, *GetControlsRequest) (*Controls, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetControls not implemented")
 }
 func (UnimplementedAdminServer) GetConfig(context.Context, *GetConfigRequest) (*LoggedChange, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetConfig not implemented")
@@ -322,6 +340,24 @@ func _Admin_Confirm_Handler(srv interface{}, ctx context.Context, dec func(inter
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_GetControls_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetControlsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).GetControls(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_GetControls_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).GetControls(ctx, req.(*GetControlsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_GetConfig_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetConfigRequest)
 	if err := dec(in); err != nil {
@@ -420,6 +456,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Confirm",
 			Handler:    _Admin_Confirm_Handler,
+		},
+		{
+			MethodName: "GetControls",
+			Handler:    _Admin_GetControls_Handler,
 		},
 		{
 			MethodName: "GetConfig",

@@ -2210,7 +2210,9 @@ type Delegation struct {
 	// By name, with the default service first. It is empty if the configuration names no service.
 	Services []*ServicePools `protobuf:"bytes,7,rep,name=services,proto3" json:"services,omitempty"`
 	// The plans that an operator has stopped one by one.
-	StoppedPlans  []string `protobuf:"bytes,60,rep,name=stopped_plans,json=stoppedPlans,proto3" json:"stopped_plans,omitempty"`
+	StoppedPlans []string `protobuf:"bytes,60,rep,name=stopped_plans,json=stoppedPlans,proto3" json:"stopped_plans,omitempty"`
+	// The leader understands a ZoneReport whose requests are in the formed cells of another zone. One of 0.4 does not.
+	LocatesGuests bool `protobuf:"varint,70,opt,name=locates_guests,json=locatesGuests,proto3" json:"locates_guests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2299,6 +2301,13 @@ func (x *Delegation) GetStoppedPlans() []string {
 		return x.StoppedPlans
 	}
 	return nil
+}
+
+func (x *Delegation) GetLocatesGuests() bool {
+	if x != nil {
+		return x.LocatesGuests
+	}
+	return false
 }
 
 // ServicePools lists the pools that a service's clients must hear of.
@@ -2853,7 +2862,7 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05terms\x18\x03 \x01(\fR\x05terms\x12\x12\n" +
-	"\x04cuts\x18\x04 \x01(\x04R\x04cuts\"\xa8\x02\n" +
+	"\x04cuts\x18\x04 \x01(\x04R\x04cuts\"\xcf\x02\n" +
 	"\n" +
 	"Delegation\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1b\n" +
@@ -2863,7 +2872,8 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\x05zones\x18\x05 \x03(\v2\x15.ebb.v1.ZoneAllowanceR\x05zones\x12\x1a\n" +
 	"\brecalled\x18\x06 \x03(\x06R\brecalled\x120\n" +
 	"\bservices\x18\a \x03(\v2\x14.ebb.v1.ServicePoolsR\bservices\x12#\n" +
-	"\rstopped_plans\x18< \x03(\tR\fstoppedPlans\"8\n" +
+	"\rstopped_plans\x18< \x03(\tR\fstoppedPlans\x12%\n" +
+	"\x0elocates_guests\x18F \x01(\bR\rlocatesGuests\"8\n" +
 	"\fServicePools\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05pools\x18\x02 \x03(\tR\x05pools\"\x8f\x01\n" +

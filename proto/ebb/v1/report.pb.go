@@ -1875,7 +1875,7 @@ func (x *ZoneReport) GetEnhanced() []*EndingCount {
 
 type CellRequests struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Empty for all the cells that Ebb has formed.
+	// Empty for all the cells that Ebb has formed in the zone. Those of another zone, or of none, have a cells.HostName.
 	Cell          string `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
 	Endpoint      string `protobuf:"bytes,2,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
 	Requests      uint64 `protobuf:"varint,3,opt,name=requests,proto3" json:"requests,omitempty"`

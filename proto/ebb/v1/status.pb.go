@@ -1620,9 +1620,11 @@ type PolicyState struct {
 	// The gates that a stop must hear from, in order.
 	Gates []uint64 `protobuf:"fixed64,22,rep,packed,name=gates,proto3" json:"gates,omitempty"`
 	// The named services' states. The rest of this message is the default service's.
-	Services      []*SavedService `protobuf:"bytes,40,rep,name=services,proto3" json:"services,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Services []*SavedService `protobuf:"bytes,40,rep,name=services,proto3" json:"services,omitempty"`
+	// No withdrawal is missing from the list. Otherwise a ceiling of 0 in the terms stands for one.
+	ListsWithdrawals bool `protobuf:"varint,41,opt,name=lists_withdrawals,json=listsWithdrawals,proto3" json:"lists_withdrawals,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PolicyState) Reset() {
@@ -1788,6 +1790,93 @@ func (x *PolicyState) GetServices() []*SavedService {
 	return nil
 }
 
+func (x *PolicyState) GetListsWithdrawals() bool {
+	if x != nil {
+		return x.ListsWithdrawals
+	}
+	return false
+}
+
+// Belongings is what some plans of one service have learned, and what restrains them. It follows them
+// to the next leader, to another service and to another cluster.
+type Belongings struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in PolicyState.
+	Plans       []*SavedPlan       `protobuf:"bytes,1,rep,name=plans,proto3" json:"plans,omitempty"`
+	Withdrawals []*SavedWithdrawal `protobuf:"bytes,2,rep,name=withdrawals,proto3" json:"withdrawals,omitempty"`
+	Governor    *SavedScope        `protobuf:"bytes,3,opt,name=governor,proto3" json:"governor,omitempty"`
+	Pools       []*SavedPool       `protobuf:"bytes,4,rep,name=pools,proto3" json:"pools,omitempty"`
+	// The ledger keeps its weights under the numbers of these layouts.
+	Features      []*FeatureTerms `protobuf:"bytes,5,rep,name=features,proto3" json:"features,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Belongings) Reset() {
+	*x = Belongings{}
+	mi := &file_ebb_v1_status_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Belongings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Belongings) ProtoMessage() {}
+
+func (x *Belongings) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_status_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Belongings.ProtoReflect.Descriptor instead.
+func (*Belongings) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Belongings) GetPlans() []*SavedPlan {
+	if x != nil {
+		return x.Plans
+	}
+	return nil
+}
+
+func (x *Belongings) GetWithdrawals() []*SavedWithdrawal {
+	if x != nil {
+		return x.Withdrawals
+	}
+	return nil
+}
+
+func (x *Belongings) GetGovernor() *SavedScope {
+	if x != nil {
+		return x.Governor
+	}
+	return nil
+}
+
+func (x *Belongings) GetPools() []*SavedPool {
+	if x != nil {
+		return x.Pools
+	}
+	return nil
+}
+
+func (x *Belongings) GetFeatures() []*FeatureTerms {
+	if x != nil {
+		return x.Features
+	}
+	return nil
+}
+
 type SavedService struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1798,7 +1887,7 @@ type SavedService struct {
 
 func (x *SavedService) Reset() {
 	*x = SavedService{}
-	mi := &file_ebb_v1_status_proto_msgTypes[17]
+	mi := &file_ebb_v1_status_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1810,7 +1899,7 @@ func (x *SavedService) String() string {
 func (*SavedService) ProtoMessage() {}
 
 func (x *SavedService) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[17]
+	mi := &file_ebb_v1_status_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1823,7 +1912,7 @@ func (x *SavedService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedService.ProtoReflect.Descriptor instead.
 func (*SavedService) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{17}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SavedService) GetName() string {
@@ -1851,7 +1940,7 @@ type GrantVersion struct {
 
 func (x *GrantVersion) Reset() {
 	*x = GrantVersion{}
-	mi := &file_ebb_v1_status_proto_msgTypes[18]
+	mi := &file_ebb_v1_status_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1863,7 +1952,7 @@ func (x *GrantVersion) String() string {
 func (*GrantVersion) ProtoMessage() {}
 
 func (x *GrantVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[18]
+	mi := &file_ebb_v1_status_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1876,7 +1965,7 @@ func (x *GrantVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantVersion.ProtoReflect.Descriptor instead.
 func (*GrantVersion) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{18}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GrantVersion) GetEpoch() uint64 {
@@ -1894,17 +1983,19 @@ func (x *GrantVersion) GetSerial() uint64 {
 }
 
 type SavedPool struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Share         float64                `protobuf:"fixed64,2,opt,name=share,proto3" json:"share,omitempty"`
-	CutBy         HarmTest               `protobuf:"varint,3,opt,name=cut_by,json=cutBy,proto3,enum=ebb.v1.HarmTest" json:"cut_by,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Share float64                `protobuf:"fixed64,2,opt,name=share,proto3" json:"share,omitempty"`
+	CutBy HarmTest               `protobuf:"varint,3,opt,name=cut_by,json=cutBy,proto3,enum=ebb.v1.HarmTest" json:"cut_by,omitempty"`
+	// The part of its gates' time that was not core time, when they last did extra work. Learned costs are in the former.
+	Surplus       float64 `protobuf:"fixed64,4,opt,name=surplus,proto3" json:"surplus,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SavedPool) Reset() {
 	*x = SavedPool{}
-	mi := &file_ebb_v1_status_proto_msgTypes[19]
+	mi := &file_ebb_v1_status_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1916,7 +2007,7 @@ func (x *SavedPool) String() string {
 func (*SavedPool) ProtoMessage() {}
 
 func (x *SavedPool) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[19]
+	mi := &file_ebb_v1_status_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1929,7 +2020,7 @@ func (x *SavedPool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedPool.ProtoReflect.Descriptor instead.
 func (*SavedPool) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{19}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SavedPool) GetName() string {
@@ -1953,18 +2044,27 @@ func (x *SavedPool) GetCutBy() HarmTest {
 	return HarmTest_HARM_TEST_NONE
 }
 
+func (x *SavedPool) GetSurplus() float64 {
+	if x != nil {
+		return x.Surplus
+	}
+	return 0
+}
+
 // SavedScope is what a governor.Scope hands to its successor.
 type SavedScope struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cuts          []*SavedCut            `protobuf:"bytes,1,rep,name=cuts,proto3" json:"cuts,omitempty"`
-	Signals       []*SavedSignal         `protobuf:"bytes,2,rep,name=signals,proto3" json:"signals,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Cuts    []*SavedCut            `protobuf:"bytes,1,rep,name=cuts,proto3" json:"cuts,omitempty"`
+	Signals []*SavedSignal         `protobuf:"bytes,2,rep,name=signals,proto3" json:"signals,omitempty"`
+	// Only a leader saves these.
+	Verdicts      []*SavedVerdict `protobuf:"bytes,3,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SavedScope) Reset() {
 	*x = SavedScope{}
-	mi := &file_ebb_v1_status_proto_msgTypes[20]
+	mi := &file_ebb_v1_status_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1976,7 +2076,7 @@ func (x *SavedScope) String() string {
 func (*SavedScope) ProtoMessage() {}
 
 func (x *SavedScope) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[20]
+	mi := &file_ebb_v1_status_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1989,7 +2089,7 @@ func (x *SavedScope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedScope.ProtoReflect.Descriptor instead.
 func (*SavedScope) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{20}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SavedScope) GetCuts() []*SavedCut {
@@ -2006,6 +2106,232 @@ func (x *SavedScope) GetSignals() []*SavedSignal {
 	return nil
 }
 
+func (x *SavedScope) GetVerdicts() []*SavedVerdict {
+	if x != nil {
+		return x.Verdicts
+	}
+	return nil
+}
+
+// SavedVerdict is the evidence that an endpoint's plans slowed it as they grew. Its fields are those of the governor's response.
+type SavedVerdict struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Endpoint string                 `protobuf:"bytes,1,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
+	Doses    []*SavedDose           `protobuf:"bytes,2,rep,name=doses,proto3" json:"doses,omitempty"`
+	// The terms of the fit, and their covariance row by row.
+	Mean       []float64 `protobuf:"fixed64,3,rep,packed,name=mean,proto3" json:"mean,omitempty"`
+	Covariance []float64 `protobuf:"fixed64,4,rep,packed,name=covariance,proto3" json:"covariance,omitempty"`
+	Noise      float64   `protobuf:"fixed64,5,opt,name=noise,proto3" json:"noise,omitempty"`
+	Wander     float64   `protobuf:"fixed64,6,opt,name=wander,proto3" json:"wander,omitempty"`
+	Load       float64   `protobuf:"fixed64,7,opt,name=load,proto3" json:"load,omitempty"`
+	// The count, sum, sum of squares and seconds of the latest latencies.
+	Latest        []float64 `protobuf:"fixed64,8,rep,packed,name=latest,proto3" json:"latest,omitempty"`
+	SlowNs        int64     `protobuf:"varint,9,opt,name=slow_ns,json=slowNs,proto3" json:"slow_ns,omitempty"`
+	StoodNs       int64     `protobuf:"varint,10,opt,name=stood_ns,json=stoodNs,proto3" json:"stood_ns,omitempty"`
+	Harms         bool      `protobuf:"varint,11,opt,name=harms,proto3" json:"harms,omitempty"`
+	Seconded      bool      `protobuf:"varint,12,opt,name=seconded,proto3" json:"seconded,omitempty"`
+	Served        uint32    `protobuf:"varint,13,opt,name=served,proto3" json:"served,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SavedVerdict) Reset() {
+	*x = SavedVerdict{}
+	mi := &file_ebb_v1_status_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SavedVerdict) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SavedVerdict) ProtoMessage() {}
+
+func (x *SavedVerdict) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_status_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SavedVerdict.ProtoReflect.Descriptor instead.
+func (*SavedVerdict) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *SavedVerdict) GetEndpoint() string {
+	if x != nil {
+		return x.Endpoint
+	}
+	return ""
+}
+
+func (x *SavedVerdict) GetDoses() []*SavedDose {
+	if x != nil {
+		return x.Doses
+	}
+	return nil
+}
+
+func (x *SavedVerdict) GetMean() []float64 {
+	if x != nil {
+		return x.Mean
+	}
+	return nil
+}
+
+func (x *SavedVerdict) GetCovariance() []float64 {
+	if x != nil {
+		return x.Covariance
+	}
+	return nil
+}
+
+func (x *SavedVerdict) GetNoise() float64 {
+	if x != nil {
+		return x.Noise
+	}
+	return 0
+}
+
+func (x *SavedVerdict) GetWander() float64 {
+	if x != nil {
+		return x.Wander
+	}
+	return 0
+}
+
+func (x *SavedVerdict) GetLoad() float64 {
+	if x != nil {
+		return x.Load
+	}
+	return 0
+}
+
+func (x *SavedVerdict) GetLatest() []float64 {
+	if x != nil {
+		return x.Latest
+	}
+	return nil
+}
+
+func (x *SavedVerdict) GetSlowNs() int64 {
+	if x != nil {
+		return x.SlowNs
+	}
+	return 0
+}
+
+func (x *SavedVerdict) GetStoodNs() int64 {
+	if x != nil {
+		return x.StoodNs
+	}
+	return 0
+}
+
+func (x *SavedVerdict) GetHarms() bool {
+	if x != nil {
+		return x.Harms
+	}
+	return false
+}
+
+func (x *SavedVerdict) GetSeconded() bool {
+	if x != nil {
+		return x.Seconded
+	}
+	return false
+}
+
+func (x *SavedVerdict) GetServed() uint32 {
+	if x != nil {
+		return x.Served
+	}
+	return 0
+}
+
+type SavedDose struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Plan          string                 `protobuf:"bytes,1,opt,name=plan,proto3" json:"plan,omitempty"`
+	Latest        float64                `protobuf:"fixed64,2,opt,name=latest,proto3" json:"latest,omitempty"`
+	Usual         float64                `protobuf:"fixed64,3,opt,name=usual,proto3" json:"usual,omitempty"`
+	Peak          float64                `protobuf:"fixed64,4,opt,name=peak,proto3" json:"peak,omitempty"`
+	Before        float64                `protobuf:"fixed64,5,opt,name=before,proto3" json:"before,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SavedDose) Reset() {
+	*x = SavedDose{}
+	mi := &file_ebb_v1_status_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SavedDose) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SavedDose) ProtoMessage() {}
+
+func (x *SavedDose) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_status_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SavedDose.ProtoReflect.Descriptor instead.
+func (*SavedDose) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *SavedDose) GetPlan() string {
+	if x != nil {
+		return x.Plan
+	}
+	return ""
+}
+
+func (x *SavedDose) GetLatest() float64 {
+	if x != nil {
+		return x.Latest
+	}
+	return 0
+}
+
+func (x *SavedDose) GetUsual() float64 {
+	if x != nil {
+		return x.Usual
+	}
+	return 0
+}
+
+func (x *SavedDose) GetPeak() float64 {
+	if x != nil {
+		return x.Peak
+	}
+	return 0
+}
+
+func (x *SavedDose) GetBefore() float64 {
+	if x != nil {
+		return x.Before
+	}
+	return 0
+}
+
 // SavedCell is what a dispatcher hands to its successor, through its clients.
 type SavedCell struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2018,7 +2344,7 @@ type SavedCell struct {
 
 func (x *SavedCell) Reset() {
 	*x = SavedCell{}
-	mi := &file_ebb_v1_status_proto_msgTypes[21]
+	mi := &file_ebb_v1_status_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2030,7 +2356,7 @@ func (x *SavedCell) String() string {
 func (*SavedCell) ProtoMessage() {}
 
 func (x *SavedCell) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[21]
+	mi := &file_ebb_v1_status_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2043,7 +2369,7 @@ func (x *SavedCell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedCell.ProtoReflect.Descriptor instead.
 func (*SavedCell) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{21}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SavedCell) GetName() string {
@@ -2085,7 +2411,7 @@ type SavedCut struct {
 
 func (x *SavedCut) Reset() {
 	*x = SavedCut{}
-	mi := &file_ebb_v1_status_proto_msgTypes[22]
+	mi := &file_ebb_v1_status_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2097,7 +2423,7 @@ func (x *SavedCut) String() string {
 func (*SavedCut) ProtoMessage() {}
 
 func (x *SavedCut) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[22]
+	mi := &file_ebb_v1_status_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2110,7 +2436,7 @@ func (x *SavedCut) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedCut.ProtoReflect.Descriptor instead.
 func (*SavedCut) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{22}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SavedCut) GetPlan() string {
@@ -2185,7 +2511,7 @@ type SavedSignal struct {
 
 func (x *SavedSignal) Reset() {
 	*x = SavedSignal{}
-	mi := &file_ebb_v1_status_proto_msgTypes[23]
+	mi := &file_ebb_v1_status_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2197,7 +2523,7 @@ func (x *SavedSignal) String() string {
 func (*SavedSignal) ProtoMessage() {}
 
 func (x *SavedSignal) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[23]
+	mi := &file_ebb_v1_status_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2210,7 +2536,7 @@ func (x *SavedSignal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedSignal.ProtoReflect.Descriptor instead.
 func (*SavedSignal) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{23}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SavedSignal) GetEndpoint() string {
@@ -2270,7 +2596,7 @@ type SavedTail struct {
 
 func (x *SavedTail) Reset() {
 	*x = SavedTail{}
-	mi := &file_ebb_v1_status_proto_msgTypes[24]
+	mi := &file_ebb_v1_status_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2282,7 +2608,7 @@ func (x *SavedTail) String() string {
 func (*SavedTail) ProtoMessage() {}
 
 func (x *SavedTail) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[24]
+	mi := &file_ebb_v1_status_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2295,7 +2621,7 @@ func (x *SavedTail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedTail.ProtoReflect.Descriptor instead.
 func (*SavedTail) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{24}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SavedTail) GetEndpoint() string {
@@ -2357,14 +2683,16 @@ type SavedPlan struct {
 	// The most attempts a second since baselines failed, or 0. It is read, and no longer written.
 	Bound float64 `protobuf:"fixed64,19,opt,name=bound,proto3" json:"bound,omitempty"`
 	// The parts of the totals above that came from other clusters.
-	Imported      []*PlanCost `protobuf:"bytes,30,rep,name=imported,proto3" json:"imported,omitempty"`
+	Imported []*PlanCost `protobuf:"bytes,30,rep,name=imported,proto3" json:"imported,omitempty"`
+	// Present if the plan has given up growth that it has yet to regain.
+	Retreat       *SavedRetreat `protobuf:"bytes,31,opt,name=retreat,proto3" json:"retreat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SavedPlan) Reset() {
 	*x = SavedPlan{}
-	mi := &file_ebb_v1_status_proto_msgTypes[25]
+	mi := &file_ebb_v1_status_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2376,7 +2704,7 @@ func (x *SavedPlan) String() string {
 func (*SavedPlan) ProtoMessage() {}
 
 func (x *SavedPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[25]
+	mi := &file_ebb_v1_status_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2389,7 +2717,7 @@ func (x *SavedPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedPlan.ProtoReflect.Descriptor instead.
 func (*SavedPlan) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{25}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SavedPlan) GetName() string {
@@ -2469,6 +2797,84 @@ func (x *SavedPlan) GetImported() []*PlanCost {
 	return nil
 }
 
+func (x *SavedPlan) GetRetreat() *SavedRetreat {
+	if x != nil {
+		return x.Retreat
+	}
+	return nil
+}
+
+// SavedRetreat is in attempts a second.
+type SavedRetreat struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Allowed float64                `protobuf:"fixed64,1,opt,name=allowed,proto3" json:"allowed,omitempty"`
+	// What was allowed when the plan last stopped growing, and the most that ever was.
+	Settled float64 `protobuf:"fixed64,2,opt,name=settled,proto3" json:"settled,omitempty"`
+	Reached float64 `protobuf:"fixed64,3,opt,name=reached,proto3" json:"reached,omitempty"`
+	// The growth is shown to slow baseline.
+	Harms         bool `protobuf:"varint,4,opt,name=harms,proto3" json:"harms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SavedRetreat) Reset() {
+	*x = SavedRetreat{}
+	mi := &file_ebb_v1_status_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SavedRetreat) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SavedRetreat) ProtoMessage() {}
+
+func (x *SavedRetreat) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_status_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SavedRetreat.ProtoReflect.Descriptor instead.
+func (*SavedRetreat) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *SavedRetreat) GetAllowed() float64 {
+	if x != nil {
+		return x.Allowed
+	}
+	return 0
+}
+
+func (x *SavedRetreat) GetSettled() float64 {
+	if x != nil {
+		return x.Settled
+	}
+	return 0
+}
+
+func (x *SavedRetreat) GetReached() float64 {
+	if x != nil {
+		return x.Reached
+	}
+	return 0
+}
+
+func (x *SavedRetreat) GetHarms() bool {
+	if x != nil {
+		return x.Harms
+	}
+	return false
+}
+
 // PlanCost is what a version of a plan has cost in one cluster.
 type PlanCost struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -2486,7 +2892,7 @@ type PlanCost struct {
 
 func (x *PlanCost) Reset() {
 	*x = PlanCost{}
-	mi := &file_ebb_v1_status_proto_msgTypes[26]
+	mi := &file_ebb_v1_status_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2498,7 +2904,7 @@ func (x *PlanCost) String() string {
 func (*PlanCost) ProtoMessage() {}
 
 func (x *PlanCost) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[26]
+	mi := &file_ebb_v1_status_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2511,7 +2917,7 @@ func (x *PlanCost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanCost.ProtoReflect.Descriptor instead.
 func (*PlanCost) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{26}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *PlanCost) GetName() string {
@@ -2580,7 +2986,7 @@ type SavedWithdrawal struct {
 
 func (x *SavedWithdrawal) Reset() {
 	*x = SavedWithdrawal{}
-	mi := &file_ebb_v1_status_proto_msgTypes[27]
+	mi := &file_ebb_v1_status_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2592,7 +2998,7 @@ func (x *SavedWithdrawal) String() string {
 func (*SavedWithdrawal) ProtoMessage() {}
 
 func (x *SavedWithdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[27]
+	mi := &file_ebb_v1_status_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2605,7 +3011,7 @@ func (x *SavedWithdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedWithdrawal.ProtoReflect.Descriptor instead.
 func (*SavedWithdrawal) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{27}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SavedWithdrawal) GetSegment() string {
@@ -2663,7 +3069,7 @@ type BrokenGuardrail struct {
 
 func (x *BrokenGuardrail) Reset() {
 	*x = BrokenGuardrail{}
-	mi := &file_ebb_v1_status_proto_msgTypes[28]
+	mi := &file_ebb_v1_status_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2675,7 +3081,7 @@ func (x *BrokenGuardrail) String() string {
 func (*BrokenGuardrail) ProtoMessage() {}
 
 func (x *BrokenGuardrail) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[28]
+	mi := &file_ebb_v1_status_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2688,7 +3094,7 @@ func (x *BrokenGuardrail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BrokenGuardrail.ProtoReflect.Descriptor instead.
 func (*BrokenGuardrail) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{28}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *BrokenGuardrail) GetOutcome() string {
@@ -2723,7 +3129,7 @@ var File_ebb_v1_status_proto protoreflect.FileDescriptor
 
 const file_ebb_v1_status_proto_rawDesc = "" +
 	"\n" +
-	"\x13ebb/v1/status.proto\x12\x06ebb.v1\x1a\x12ebb/v1/terms.proto\"\xb7\x06\n" +
+	"\x13ebb/v1/status.proto\x12\x06ebb.v1\x1a\x15ebb/v1/features.proto\x1a\x12ebb/v1/terms.proto\"\xb7\x06\n" +
 	"\fPolicyStatus\x12\x18\n" +
 	"\astopped\x18\x01 \x01(\bR\astopped\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x01R\x05limit\x12\x18\n" +
@@ -2873,7 +3279,7 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
 	"\x05share\x18\x03 \x01(\x01R\x05share\x12\x16\n" +
-	"\x06detail\x18\x04 \x01(\tR\x06detail\"\xc2\x05\n" +
+	"\x06detail\x18\x04 \x01(\tR\x06detail\"\xef\x05\n" +
 	"\vPolicyState\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12#\n" +
 	"\x05terms\x18\x02 \x01(\v2\r.ebb.v1.TermsR\x05terms\x12#\n" +
@@ -2896,21 +3302,54 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\x05epoch\x18\x14 \x01(\x04R\x05epoch\x12.\n" +
 	"\ahorizon\x18\x15 \x01(\v2\x14.ebb.v1.GrantVersionR\ahorizon\x12\x14\n" +
 	"\x05gates\x18\x16 \x03(\x06R\x05gates\x120\n" +
-	"\bservices\x18( \x03(\v2\x14.ebb.v1.SavedServiceR\bservicesJ\x04\b\f\x10\rJ\x04\b\x10\x10\x11J\x04\b\x11\x10\x12\"M\n" +
+	"\bservices\x18( \x03(\v2\x14.ebb.v1.SavedServiceR\bservices\x12+\n" +
+	"\x11lists_withdrawals\x18) \x01(\bR\x10listsWithdrawalsJ\x04\b\f\x10\rJ\x04\b\x10\x10\x11J\x04\b\x11\x10\x12\"\xfb\x01\n" +
+	"\n" +
+	"Belongings\x12'\n" +
+	"\x05plans\x18\x01 \x03(\v2\x11.ebb.v1.SavedPlanR\x05plans\x129\n" +
+	"\vwithdrawals\x18\x02 \x03(\v2\x17.ebb.v1.SavedWithdrawalR\vwithdrawals\x12.\n" +
+	"\bgovernor\x18\x03 \x01(\v2\x12.ebb.v1.SavedScopeR\bgovernor\x12'\n" +
+	"\x05pools\x18\x04 \x03(\v2\x11.ebb.v1.SavedPoolR\x05pools\x120\n" +
+	"\bfeatures\x18\x05 \x03(\v2\x14.ebb.v1.FeatureTermsR\bfeatures\"M\n" +
 	"\fSavedService\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x05state\x18\x02 \x01(\v2\x13.ebb.v1.PolicyStateR\x05state\"<\n" +
 	"\fGrantVersion\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
-	"\x06serial\x18\x02 \x01(\x04R\x06serial\"^\n" +
+	"\x06serial\x18\x02 \x01(\x04R\x06serial\"x\n" +
 	"\tSavedPool\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05share\x18\x02 \x01(\x01R\x05share\x12'\n" +
-	"\x06cut_by\x18\x03 \x01(\x0e2\x10.ebb.v1.HarmTestR\x05cutBy\"a\n" +
+	"\x06cut_by\x18\x03 \x01(\x0e2\x10.ebb.v1.HarmTestR\x05cutBy\x12\x18\n" +
+	"\asurplus\x18\x04 \x01(\x01R\asurplus\"\x93\x01\n" +
 	"\n" +
 	"SavedScope\x12$\n" +
 	"\x04cuts\x18\x01 \x03(\v2\x10.ebb.v1.SavedCutR\x04cuts\x12-\n" +
-	"\asignals\x18\x02 \x03(\v2\x13.ebb.v1.SavedSignalR\asignals\"w\n" +
+	"\asignals\x18\x02 \x03(\v2\x13.ebb.v1.SavedSignalR\asignals\x120\n" +
+	"\bverdicts\x18\x03 \x03(\v2\x14.ebb.v1.SavedVerdictR\bverdicts\"\xdf\x02\n" +
+	"\fSavedVerdict\x12\x1a\n" +
+	"\bendpoint\x18\x01 \x01(\tR\bendpoint\x12'\n" +
+	"\x05doses\x18\x02 \x03(\v2\x11.ebb.v1.SavedDoseR\x05doses\x12\x12\n" +
+	"\x04mean\x18\x03 \x03(\x01R\x04mean\x12\x1e\n" +
+	"\n" +
+	"covariance\x18\x04 \x03(\x01R\n" +
+	"covariance\x12\x14\n" +
+	"\x05noise\x18\x05 \x01(\x01R\x05noise\x12\x16\n" +
+	"\x06wander\x18\x06 \x01(\x01R\x06wander\x12\x12\n" +
+	"\x04load\x18\a \x01(\x01R\x04load\x12\x16\n" +
+	"\x06latest\x18\b \x03(\x01R\x06latest\x12\x17\n" +
+	"\aslow_ns\x18\t \x01(\x03R\x06slowNs\x12\x19\n" +
+	"\bstood_ns\x18\n" +
+	" \x01(\x03R\astoodNs\x12\x14\n" +
+	"\x05harms\x18\v \x01(\bR\x05harms\x12\x1a\n" +
+	"\bseconded\x18\f \x01(\bR\bseconded\x12\x16\n" +
+	"\x06served\x18\r \x01(\rR\x06served\"y\n" +
+	"\tSavedDose\x12\x12\n" +
+	"\x04plan\x18\x01 \x01(\tR\x04plan\x12\x16\n" +
+	"\x06latest\x18\x02 \x01(\x01R\x06latest\x12\x14\n" +
+	"\x05usual\x18\x03 \x01(\x01R\x05usual\x12\x12\n" +
+	"\x04peak\x18\x04 \x01(\x01R\x04peak\x12\x16\n" +
+	"\x06before\x18\x05 \x01(\x01R\x06before\"w\n" +
 	"\tSavedCell\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
 	"\x05scope\x18\x02 \x01(\v2\x12.ebb.v1.SavedScopeR\x05scope\x12,\n" +
@@ -2937,7 +3376,7 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\x06age_ms\x18\x03 \x01(\x03R\x05ageMs\x12\x15\n" +
 	"\x06p50_us\x18\x04 \x01(\x03R\x05p50Us\x12\x17\n" +
 	"\abody_us\x18\x05 \x01(\x03R\x06bodyUs\x12\x18\n" +
-	"\aunknown\x18\x06 \x01(\x01R\aunknownJ\x04\b\a\x10\b\"\xcf\x03\n" +
+	"\aunknown\x18\x06 \x01(\x01R\aunknownJ\x04\b\a\x10\b\"\xff\x03\n" +
 	"\tSavedPlan\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12\x1f\n" +
@@ -2951,10 +3390,16 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\vtested_runs\x18\x11 \x01(\x01R\n" +
 	"testedRuns\x12\x14\n" +
 	"\x05bound\x18\x13 \x01(\x01R\x05bound\x12,\n" +
-	"\bimported\x18\x1e \x03(\v2\x10.ebb.v1.PlanCostR\bimportedB\x13\n" +
+	"\bimported\x18\x1e \x03(\v2\x10.ebb.v1.PlanCostR\bimported\x12.\n" +
+	"\aretreat\x18\x1f \x01(\v2\x14.ebb.v1.SavedRetreatR\aretreatB\x13\n" +
 	"\x11_enhanced_repliesB\x14\n" +
 	"\x12_harmless_attemptsB\x10\n" +
-	"\x0e_harmless_runsJ\x04\b\x12\x10\x13\"\xf7\x01\n" +
+	"\x0e_harmless_runsJ\x04\b\x12\x10\x13\"r\n" +
+	"\fSavedRetreat\x12\x18\n" +
+	"\aallowed\x18\x01 \x01(\x01R\aallowed\x12\x18\n" +
+	"\asettled\x18\x02 \x01(\x01R\asettled\x12\x18\n" +
+	"\areached\x18\x03 \x01(\x01R\areached\x12\x14\n" +
+	"\x05harms\x18\x04 \x01(\bR\x05harms\"\xf7\x01\n" +
 	"\bPlanCost\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12\x1f\n" +
@@ -3000,7 +3445,7 @@ func file_ebb_v1_status_proto_rawDescGZIP() []byte {
 }
 
 var file_ebb_v1_status_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ebb_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_ebb_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_ebb_v1_status_proto_goTypes = []any{
 	(HarmTest)(0),           // 0: ebb.v1.HarmTest
 	(*PolicyStatus)(nil),    // 1: ebb.v1.PolicyStatus
@@ -3020,24 +3465,29 @@ var file_ebb_v1_status_proto_goTypes = []any{
 	(*ZoneExplanation)(nil), // 15: ebb.v1.ZoneExplanation
 	(*Constraint)(nil),      // 16: ebb.v1.Constraint
 	(*PolicyState)(nil),     // 17: ebb.v1.PolicyState
-	(*SavedService)(nil),    // 18: ebb.v1.SavedService
-	(*GrantVersion)(nil),    // 19: ebb.v1.GrantVersion
-	(*SavedPool)(nil),       // 20: ebb.v1.SavedPool
-	(*SavedScope)(nil),      // 21: ebb.v1.SavedScope
-	(*SavedCell)(nil),       // 22: ebb.v1.SavedCell
-	(*SavedCut)(nil),        // 23: ebb.v1.SavedCut
-	(*SavedSignal)(nil),     // 24: ebb.v1.SavedSignal
-	(*SavedTail)(nil),       // 25: ebb.v1.SavedTail
-	(*SavedPlan)(nil),       // 26: ebb.v1.SavedPlan
-	(*PlanCost)(nil),        // 27: ebb.v1.PlanCost
-	(*SavedWithdrawal)(nil), // 28: ebb.v1.SavedWithdrawal
-	(*BrokenGuardrail)(nil), // 29: ebb.v1.BrokenGuardrail
-	nil,                     // 30: ebb.v1.PolicyStatus.ReasonsEntry
-	(*CutStatus)(nil),       // 31: ebb.v1.CutStatus
-	(PlanMode)(0),           // 32: ebb.v1.PlanMode
-	(*ValueTerms)(nil),      // 33: ebb.v1.ValueTerms
-	(*Terms)(nil),           // 34: ebb.v1.Terms
-	(*CellCutoff)(nil),      // 35: ebb.v1.CellCutoff
+	(*Belongings)(nil),      // 18: ebb.v1.Belongings
+	(*SavedService)(nil),    // 19: ebb.v1.SavedService
+	(*GrantVersion)(nil),    // 20: ebb.v1.GrantVersion
+	(*SavedPool)(nil),       // 21: ebb.v1.SavedPool
+	(*SavedScope)(nil),      // 22: ebb.v1.SavedScope
+	(*SavedVerdict)(nil),    // 23: ebb.v1.SavedVerdict
+	(*SavedDose)(nil),       // 24: ebb.v1.SavedDose
+	(*SavedCell)(nil),       // 25: ebb.v1.SavedCell
+	(*SavedCut)(nil),        // 26: ebb.v1.SavedCut
+	(*SavedSignal)(nil),     // 27: ebb.v1.SavedSignal
+	(*SavedTail)(nil),       // 28: ebb.v1.SavedTail
+	(*SavedPlan)(nil),       // 29: ebb.v1.SavedPlan
+	(*SavedRetreat)(nil),    // 30: ebb.v1.SavedRetreat
+	(*PlanCost)(nil),        // 31: ebb.v1.PlanCost
+	(*SavedWithdrawal)(nil), // 32: ebb.v1.SavedWithdrawal
+	(*BrokenGuardrail)(nil), // 33: ebb.v1.BrokenGuardrail
+	nil,                     // 34: ebb.v1.PolicyStatus.ReasonsEntry
+	(*CutStatus)(nil),       // 35: ebb.v1.CutStatus
+	(PlanMode)(0),           // 36: ebb.v1.PlanMode
+	(*ValueTerms)(nil),      // 37: ebb.v1.ValueTerms
+	(*Terms)(nil),           // 38: ebb.v1.Terms
+	(*FeatureTerms)(nil),    // 39: ebb.v1.FeatureTerms
+	(*CellCutoff)(nil),      // 40: ebb.v1.CellCutoff
 }
 var file_ebb_v1_status_proto_depIdxs = []int32{
 	2,  // 0: ebb.v1.PolicyStatus.endpoints:type_name -> ebb.v1.EndpointStatus
@@ -3046,40 +3496,48 @@ var file_ebb_v1_status_proto_depIdxs = []int32{
 	7,  // 3: ebb.v1.PolicyStatus.advice:type_name -> ebb.v1.Advice
 	5,  // 4: ebb.v1.PolicyStatus.caps:type_name -> ebb.v1.CapStatus
 	10, // 5: ebb.v1.PolicyStatus.plans:type_name -> ebb.v1.PlanStatus
-	30, // 6: ebb.v1.PolicyStatus.reasons:type_name -> ebb.v1.PolicyStatus.ReasonsEntry
-	31, // 7: ebb.v1.PolicyStatus.cuts:type_name -> ebb.v1.CutStatus
+	34, // 6: ebb.v1.PolicyStatus.reasons:type_name -> ebb.v1.PolicyStatus.ReasonsEntry
+	35, // 7: ebb.v1.PolicyStatus.cuts:type_name -> ebb.v1.CutStatus
 	4,  // 8: ebb.v1.PolicyStatus.stores:type_name -> ebb.v1.StoreStatus
 	8,  // 9: ebb.v1.Advice.curve:type_name -> ebb.v1.ValuePoint
 	7,  // 10: ebb.v1.AdviceList.advice:type_name -> ebb.v1.Advice
-	32, // 11: ebb.v1.PlanStatus.mode:type_name -> ebb.v1.PlanMode
+	36, // 11: ebb.v1.PlanStatus.mode:type_name -> ebb.v1.PlanMode
 	12, // 12: ebb.v1.PlanStatus.stages:type_name -> ebb.v1.StageStatus
 	13, // 13: ebb.v1.PlanStatus.segments:type_name -> ebb.v1.SegmentStatus
 	11, // 14: ebb.v1.PlanStatus.troubles:type_name -> ebb.v1.TroubleStatus
-	33, // 15: ebb.v1.SegmentStatus.value:type_name -> ebb.v1.ValueTerms
+	37, // 15: ebb.v1.SegmentStatus.value:type_name -> ebb.v1.ValueTerms
 	16, // 16: ebb.v1.Explanation.constraints:type_name -> ebb.v1.Constraint
 	15, // 17: ebb.v1.Explanation.zones:type_name -> ebb.v1.ZoneExplanation
 	16, // 18: ebb.v1.ZoneExplanation.constraint:type_name -> ebb.v1.Constraint
-	34, // 19: ebb.v1.PolicyState.terms:type_name -> ebb.v1.Terms
-	20, // 20: ebb.v1.PolicyState.pools:type_name -> ebb.v1.SavedPool
-	25, // 21: ebb.v1.PolicyState.tails:type_name -> ebb.v1.SavedTail
-	26, // 22: ebb.v1.PolicyState.plans:type_name -> ebb.v1.SavedPlan
-	28, // 23: ebb.v1.PolicyState.withdrawals:type_name -> ebb.v1.SavedWithdrawal
-	21, // 24: ebb.v1.PolicyState.governor:type_name -> ebb.v1.SavedScope
-	19, // 25: ebb.v1.PolicyState.horizon:type_name -> ebb.v1.GrantVersion
-	18, // 26: ebb.v1.PolicyState.services:type_name -> ebb.v1.SavedService
-	17, // 27: ebb.v1.SavedService.state:type_name -> ebb.v1.PolicyState
-	0,  // 28: ebb.v1.SavedPool.cut_by:type_name -> ebb.v1.HarmTest
-	23, // 29: ebb.v1.SavedScope.cuts:type_name -> ebb.v1.SavedCut
-	24, // 30: ebb.v1.SavedScope.signals:type_name -> ebb.v1.SavedSignal
-	21, // 31: ebb.v1.SavedCell.scope:type_name -> ebb.v1.SavedScope
-	35, // 32: ebb.v1.SavedCell.cutoffs:type_name -> ebb.v1.CellCutoff
-	27, // 33: ebb.v1.SavedPlan.imported:type_name -> ebb.v1.PlanCost
-	29, // 34: ebb.v1.SavedWithdrawal.guardrails:type_name -> ebb.v1.BrokenGuardrail
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	38, // 19: ebb.v1.PolicyState.terms:type_name -> ebb.v1.Terms
+	21, // 20: ebb.v1.PolicyState.pools:type_name -> ebb.v1.SavedPool
+	28, // 21: ebb.v1.PolicyState.tails:type_name -> ebb.v1.SavedTail
+	29, // 22: ebb.v1.PolicyState.plans:type_name -> ebb.v1.SavedPlan
+	32, // 23: ebb.v1.PolicyState.withdrawals:type_name -> ebb.v1.SavedWithdrawal
+	22, // 24: ebb.v1.PolicyState.governor:type_name -> ebb.v1.SavedScope
+	20, // 25: ebb.v1.PolicyState.horizon:type_name -> ebb.v1.GrantVersion
+	19, // 26: ebb.v1.PolicyState.services:type_name -> ebb.v1.SavedService
+	29, // 27: ebb.v1.Belongings.plans:type_name -> ebb.v1.SavedPlan
+	32, // 28: ebb.v1.Belongings.withdrawals:type_name -> ebb.v1.SavedWithdrawal
+	22, // 29: ebb.v1.Belongings.governor:type_name -> ebb.v1.SavedScope
+	21, // 30: ebb.v1.Belongings.pools:type_name -> ebb.v1.SavedPool
+	39, // 31: ebb.v1.Belongings.features:type_name -> ebb.v1.FeatureTerms
+	17, // 32: ebb.v1.SavedService.state:type_name -> ebb.v1.PolicyState
+	0,  // 33: ebb.v1.SavedPool.cut_by:type_name -> ebb.v1.HarmTest
+	26, // 34: ebb.v1.SavedScope.cuts:type_name -> ebb.v1.SavedCut
+	27, // 35: ebb.v1.SavedScope.signals:type_name -> ebb.v1.SavedSignal
+	23, // 36: ebb.v1.SavedScope.verdicts:type_name -> ebb.v1.SavedVerdict
+	24, // 37: ebb.v1.SavedVerdict.doses:type_name -> ebb.v1.SavedDose
+	22, // 38: ebb.v1.SavedCell.scope:type_name -> ebb.v1.SavedScope
+	40, // 39: ebb.v1.SavedCell.cutoffs:type_name -> ebb.v1.CellCutoff
+	31, // 40: ebb.v1.SavedPlan.imported:type_name -> ebb.v1.PlanCost
+	30, // 41: ebb.v1.SavedPlan.retreat:type_name -> ebb.v1.SavedRetreat
+	33, // 42: ebb.v1.SavedWithdrawal.guardrails:type_name -> ebb.v1.BrokenGuardrail
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_status_proto_init() }
@@ -3087,17 +3545,18 @@ func file_ebb_v1_status_proto_init() {
 	if File_ebb_v1_status_proto != nil {
 		return
 	}
+	file_ebb_v1_features_proto_init()
 	file_ebb_v1_terms_proto_init()
 	file_ebb_v1_status_proto_msgTypes[9].OneofWrappers = []any{}
-	file_ebb_v1_status_proto_msgTypes[25].OneofWrappers = []any{}
-	file_ebb_v1_status_proto_msgTypes[26].OneofWrappers = []any{}
+	file_ebb_v1_status_proto_msgTypes[28].OneofWrappers = []any{}
+	file_ebb_v1_status_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ebb_v1_status_proto_rawDesc), len(file_ebb_v1_status_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   30,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
