@@ -10,6 +10,8 @@ import (
 	"sync"
 	"text/tabwriter"
 	"time"
+	"unicode"
+	"unicode/utf16"
 
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protojson"
@@ -39,9 +41,26 @@ func (c *console) print(value any, text func(w io.Writer)) error {
 		}
 		value = json.RawMessage(encoded)
 	}
-	encoder := json.NewEncoder(c.Out)
-	encoder.SetIndent("", "  ")
-	return encoder.Encode(value)
+	encoded, err := json.MarshalIndent(value, "", "  ")
+	if err == nil {
+		_, err = fmt.Fprintln(c.Out, inert(string(encoded)))
+	}
+	return err
+}
+
+// inert escapes whatever could steer a terminal, but for line breaks and tabs. JSON keeps its meaning.
+func inert(text string) string {
+	var safe strings.Builder
+	for _, r := range text {
+		if unicode.IsGraphic(r) || r == '\n' || r == '\t' {
+			safe.WriteRune(r)
+			continue
+		}
+		for _, unit := range utf16.AppendRune(nil, r) {
+			fmt.Fprintf(&safe, `\u%04x`, unit)
+		}
+	}
+	return safe.String()
 }
 
 // progress tells a waiting person what a long command is doing. It is silent under --json.
@@ -80,9 +99,10 @@ func (c *console) fail(err error) int {
 	switch message := withoutRPCFraming(err); {
 	case message == "":
 	case c.JSON:
-		_ = json.NewEncoder(c.Err).Encode(map[string]string{"error": message}) // nowhere left to report to
+		encoded, _ := json.Marshal(map[string]string{"error": message}) // Strings cannot fail.
+		fmt.Fprintln(c.Err, inert(string(encoded)))
 	default:
-		fmt.Fprintln(c.Err, "ebb:", message)
+		fmt.Fprintln(c.Err, "ebb:", inert(message))
 	}
 	return exitCode(err)
 }

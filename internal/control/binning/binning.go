@@ -18,6 +18,8 @@ const (
 	maxEndpoints = 16
 	// An endpoint or a feature that has not been seen for unusedAfter gives way to a new one, if there is no other room.
 	unusedAfter = 10 * time.Minute
+	// A layout is in tokens for about inUseFor after its last surveyed request.
+	inUseFor = 10 * time.Second
 )
 
 // Layouts holds the list of features of each endpoint.
@@ -30,6 +32,8 @@ type layout struct {
 	seen    mono.Time
 	model   *pb.FeatureModel
 	columns []*column
+	// surveyed says that a request has been seen since the layout was taken over, and adopted that it came from another service or cluster.
+	surveyed, adopted bool
 }
 
 // New returns Layouts that know no feature.
@@ -48,10 +52,10 @@ func (l *Layouts) Survey(now mono.Time, endpoint string, features []feature.Feat
 			maps.DeleteFunc(l.endpoints, func(_ string, e *layout) bool { return now.Sub(e.seen) > unusedAfter })
 			return
 		}
-		own = &layout{model: &pb.FeatureModel{Layout: max(l.random.Uint32(), 1)}}
+		own = &layout{model: l.newModel()}
 		l.endpoints[endpoint] = own
 	}
-	own.seen = now
+	own.seen, own.surveyed = now, true
 	for _, c := range own.columns { // After a pause, a new feature must not take the place of one that follows it.
 		if slices.ContainsFunc(features, func(f feature.Feature) bool { return f.Name() == c.name }) {
 			c.seen = now
@@ -64,9 +68,17 @@ func (l *Layouts) Survey(now mono.Time, endpoint string, features []feature.Feat
 	}
 }
 
+func (l *Layouts) newModel() *pb.FeatureModel {
+	return &pb.FeatureModel{Layout: max(l.random.Uint32(), 1)}
+}
+
 // column finds or makes a feature's place. It returns nil if there is no room.
 func (l *layout) column(now mono.Time, name string) *column {
 	if i := slices.IndexFunc(l.columns, func(c *column) bool { return c.name == name }); i >= 0 {
+		return l.columns[i]
+	}
+	if i := slices.IndexFunc(l.columns, func(c *column) bool { return c.name == "" }); i >= 0 { // It was taken over before it had bins.
+		l.columns[i].name, l.columns[i].seen = name, now
 		return l.columns[i]
 	}
 	c := &column{name: name, seen: now, bins: &pb.FeatureBins{}}
@@ -109,15 +121,4 @@ func (l *Layouts) Terms(usable func(plan string) bool) (terms []*pb.FeatureTerms
 		terms = append(terms, t)
 	}
 	return terms
-}
-
-// Restore takes over from an earlier leader's terms.
-func (l *Layouts) Restore(now mono.Time, terms []*pb.FeatureTerms) {
-	for _, t := range terms {
-		own := &layout{seen: now, model: t.Model}
-		for _, bins := range t.Features {
-			own.columns = append(own.columns, &column{name: bins.Name, seen: now, drawn: now, bins: bins})
-		}
-		l.endpoints[t.Endpoint] = own
-	}
 }

@@ -3,12 +3,27 @@ package cells
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
 // Place is a named cell, or with no Cell, all the formed cells of a zone.
 type Place struct{ Zone, Cell string }
+
+// hostPrefix begins no user's name, and no formed cell's.
+const hostPrefix = Prefix + "@"
+
+// HostName stands for all the formed cells of a zone, which may be "", in the report of clients that state another zone.
+func HostName(zone string) string { return hostPrefix + zone }
+
+// Hosted returns where the work of a reported place runs.
+func (p Place) Hosted() Place {
+	if zone, isGuest := strings.CutPrefix(p.Cell, hostPrefix); isGuest {
+		return Place{Zone: zone}
+	}
+	return p
+}
 
 // placesOf appends the places that a gate's record says it serves. Named cells get no Zone.
 func placesOf(places []Place, r *ebbv1.GateRecord) []Place {

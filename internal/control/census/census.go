@@ -39,7 +39,7 @@ type Zone struct {
 	enhanced map[string]float64 // by plan
 }
 
-// source is a named cell, or "" for the formed ones, and the spelling.Key of an endpoint.
+// source is a named cell, a [cells.HostName] or "" for the zone's own formed cells, and the spelling.Key of an endpoint.
 type source struct{ cell, endpoint string }
 
 // Coverage is the share of the zone's requests that a plan has lately enhanced.
@@ -127,6 +127,9 @@ func (c *Census) Spread(cores float64, weights map[string]float64) (demand []cel
 	}
 	return demand
 }
+
+// reportedAs is the cell that requests are reported in if they use a place other than their own zone's formed cells.
+func reportedAs(p cells.Place) string { return cmp.Or(p.Cell, cells.HostName(p.Zone)) }
 
 // namedCells returns the zones that each named cell has requests in, as places in c.zones.
 func (c *Census) namedCells() map[string][]int {

@@ -167,7 +167,9 @@ func (c *Census) Divide(pool string, reach []cells.Reach, spareShare func(shard 
 		}
 		s := supply{Reach: r, spare: r.Cores * (seen.usable + priorSeconds*spareShare(r.Shard)) / (seen.total + priorSeconds)}
 		for n, z := range c.zones {
-			if slices.ContainsFunc(r.Serves, func(p cells.Place) bool { return p == cells.Place{Zone: z.Name} || slices.Contains(named[p.Cell], n) }) {
+			if slices.ContainsFunc(r.Serves, func(p cells.Place) bool {
+				return p == cells.Place{Zone: z.Name} || slices.Contains(named[reportedAs(p)], n)
+			}) {
 				s.zones, s.parts = append(s.zones, n), append(s.parts, 1)
 			}
 		}
@@ -189,7 +191,7 @@ func (c *Census) Divide(pool string, reach []cells.Reach, spareShare func(shard 
 				p.Shards = map[string]float64{}
 			}
 			p.Cores, p.Share, p.Shards[s.Shard] = p.Cores+s.parts[i]*s.Cores, p.Share+share, p.Shards[s.Shard]+share
-			used := formed[n] || slices.ContainsFunc(s.Serves, func(p cells.Place) bool { return slices.Contains(named[p.Cell], n) })
+			used := formed[n] || slices.ContainsFunc(s.Serves, func(p cells.Place) bool { return slices.Contains(named[reportedAs(p)], n) })
 			p.Lots = append(p.Lots, Lot{at, share, !used})
 			if s.Zone != c.zones[n].Name {
 				p.Borrowed += s.parts[i] * s.Cores

@@ -128,6 +128,11 @@ func (s adminService) Confirm(ctx context.Context, req *ebbv1.ConfirmRequest) (r
 	return resp, err
 }
 
+func (s adminService) GetControls(ctx context.Context, _ *ebbv1.GetControlsRequest) (resp *ebbv1.Controls, err error) {
+	err = s.asLeader(ctx, func(_ mono.Time, t *term) { resp = t.controls })
+	return resp, err
+}
+
 func (s adminService) GetConfig(ctx context.Context, req *ebbv1.GetConfigRequest) (*ebbv1.LoggedChange, error) {
 	number := req.GetNumber()
 	err := s.asLeader(ctx, func(_ mono.Time, t *term) {
@@ -256,8 +261,10 @@ func (s adminService) Change(ctx context.Context, req *ebbv1.ChangeRequest) (*eb
 			t.enforce()
 		}
 	})
-	if err != nil {
-		return nil, s.redirect(err.Error())
+	if status.Code(err) == codes.Aborted {
+		return nil, err
+	} else if err != nil {
+		return nil, s.redirect(status.Convert(err).Message())
 	}
 	s.c.cfg.Logger.Info("change", "number", resp.GetChange().GetNumber(), "kind", req.GetKind(), "who", req.GetWho(), "why", req.GetWhy())
 	return resp, s.describe(ctx, resp)
@@ -266,6 +273,11 @@ func (s adminService) Change(ctx context.Context, req *ebbv1.ChangeRequest) (*eb
 // commit returns a change's answer. One that is sent again needs no second write, which a
 // slow disk might never finish within the patience of one attempt.
 func (s adminService) commit(ctx context.Context, req *ebbv1.ChangeRequest) (*ebbv1.ChangeResponse, error) {
+	if err := s.c.committing.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer s.c.committing.Release(1)
+	overtaken := s.refuseOvertaken(ctx, req) // It may be by its own first attempt, which the database then holds.
 	resp, repeated := &ebbv1.ChangeResponse{}, false
 	if err := s.c.node.View(ctx, func(_ context.Context, db pebble.Reader) (err error) {
 		repeated, err = get(db, numbered(requestPrefix, req.GetId()), resp)
@@ -273,7 +285,7 @@ func (s adminService) commit(ctx context.Context, req *ebbv1.ChangeRequest) (*eb
 	}); err == nil && repeated {
 		return resp, nil
 	}
-	if err := ctx.Err(); err != nil {
+	if err := cmp.Or(overtaken, ctx.Err()); err != nil {
 		return nil, err
 	}
 	// Once proposed, it may commit after its caller has gone, so the history and the next rollback must wait to see.
@@ -339,7 +351,7 @@ func fitAuthor(req *ebbv1.ChangeRequest) {
 }
 
 func checkChange(req *ebbv1.ChangeRequest) error {
-	if req.GetKind() == ebbv1.ChangeKind_CHANGE_KIND_STOP || req.GetKind() == ebbv1.ChangeKind_CHANGE_KIND_SCOPED_STOP {
+	if stops(req.GetKind()) {
 		fitAuthor(req)
 	}
 	switch {

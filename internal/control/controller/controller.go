@@ -54,6 +54,8 @@ type Controller struct {
 	clock tokenClock
 	// configuring is held while a configuration is worked out and committed, since a rollback depends on the one in force.
 	configuring *semaphore.Weighted
+	// committing is held while any change is checked against the history and committed, so that none comes between.
+	committing *semaphore.Weighted
 	// saving keeps saves of the policy in order.
 	saving *semaphore.Weighted
 	// changing has a channel as a key for each change in progress, which is closed at its end.
@@ -71,7 +73,7 @@ func Open(cfg Config) (*Controller, error) {
 		return nil, fmt.Errorf("configuration: %w", err)
 	}
 	c := &Controller{cfg: cfg, clock: tokenClock{born: cfg.WallClock().Round(0), bornAt: mono.Now()}, configuring: semaphore.NewWeighted(1)}
-	c.saving = semaphore.NewWeighted(1)
+	c.committing, c.saving = semaphore.NewWeighted(1), semaphore.NewWeighted(1)
 	c.board = switchboard{
 		directory: directory.New(mono.Now()), relays: map[*relay]struct{}{},
 		standing: &ebbv1.Standing{}, news: &ebbv1.GateNews{}, wake: wait.NewSignal(),

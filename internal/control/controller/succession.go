@@ -11,6 +11,7 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/control/policy"
+	"github.com/lanternfeed/ebb/internal/control/services"
 	"github.com/lanternfeed/ebb/internal/quorum"
 	"github.com/lanternfeed/ebb/internal/wire/identity"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -22,7 +23,7 @@ import (
 func (s snapshot) bequest() *ebbv1.Bequest {
 	return &ebbv1.Bequest{
 		Controls: s.state.GetControls(), Config: s.config, Key: s.state.GetKey(),
-		Withdrawals: s.saved.GetWithdrawals(), Costs: policy.Costs(s.saved, s.origin()),
+		Withdrawals: s.saved.GetWithdrawals(), Costs: policy.Costs(s.saved, s.origin()), Belongings: services.Bequeath(s.saved),
 	}
 }
 
@@ -60,9 +61,7 @@ func (s adminService) Inherit(ctx context.Context, req *ebbv1.InheritRequest) (*
 	if key := req.GetUserKey(); len(key) > 0 && len(key) < keySize {
 		return nil, status.Errorf(codes.InvalidArgument, "a key has at least %d bytes", keySize)
 	}
-	err := s.c.save(ctx, func(now mono.Time, t *term) bool {
-		return len(req.GetWithdrawals())+len(req.GetCosts()) == 0 || t.Inherit(now, req, s.c.store.snapshot().origin())
-	})
+	err := s.c.save(ctx, func(now mono.Time, t *term) { t.Inherit(now, req, s.c.store.snapshot().origin()) })
 	if err == nil && len(req.GetUserKey()) > 0 {
 		_, err = s.c.propose(ctx, &ebbv1.ControllerCommand{Command: &ebbv1.ControllerCommand_UserKey{UserKey: req.GetUserKey()}})
 	}

@@ -182,15 +182,18 @@ func (c *Controller) placeGates(ctx context.Context, t *term) {
 	}
 }
 
-// save returns nil once the group holds the policy's latest state. If prepare is set, it runs first, and may call the save off.
-func (c *Controller) save(ctx context.Context, prepare func(mono.Time, *term) bool) error {
+// save returns nil once the group holds the policy's latest state. If prepare is set, it runs first.
+func (c *Controller) save(ctx context.Context, prepare func(mono.Time, *term)) error {
 	if err := c.saving.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer c.saving.Release(1)
 	office := c.term.Load()
-	if office == nil || prepare != nil && !prepare(mono.Now(), office) {
+	if office == nil {
 		return errors.New("this controller is not in office yet")
+	}
+	if prepare != nil {
+		prepare(mono.Now(), office)
 	}
 	state := office.TakeSave()
 	if state == nil {
@@ -211,7 +214,10 @@ func (c *Controller) estimate(ctx context.Context) {
 	var missingIsZero bool
 	var uses *ebbv1.OutcomeUses
 	c.decide(func(_ mono.Time, t *term) {
-		missingIsZero, uses = t.settings.Config.Measure.MissingIsZero, t.settings.Config.OutcomeUses()
+		// With no plan there is nothing to say of outcomes. The ledger may be following those of a cluster that it is taking over.
+		if cfg := t.settings.Config; len(cfg.Plans) > 0 {
+			missingIsZero, uses = cfg.Measure.MissingIsZero, cfg.OutcomeUses()
+		}
 	})
 	ctx, cancel := context.WithTimeout(ctx, estimatesTimeout)
 	defer cancel()

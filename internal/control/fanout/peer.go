@@ -156,7 +156,7 @@ func (r *Relay) Renew(now mono.Time, p *Peer, m *ebbv1.Renewal) error {
 	p.request, p.received = m.GetRequest(), now
 	if g == nil {
 		p.heard = r.awake
-		at := p.place()
+		at := r.locate(p)
 		meter.Locate(m.GetClientReport(), at.Zone, at.Cell)
 		p.service.merger.AddClient(m.GetClientReport())
 		if p.placed != nil {

@@ -10,6 +10,8 @@ import (
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/control/lease"
 	"github.com/lanternfeed/ebb/internal/control/meter"
+	"github.com/lanternfeed/ebb/internal/ops/config"
+	"github.com/lanternfeed/ebb/internal/wire/peerwire"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -19,6 +21,13 @@ const (
 	// With more than fewServices, each reports in every second round, which halves the leader's work on reports.
 	fewServices, reportEvery = 16, 2*roundEvery - hurriedRound
 )
+
+// MaxMessage bounds a message from a controller. One may hold the terms or the status of
+// every service, each of which a frame has room for. Sending terms in parts would let a lease be renewed without a cut.
+const MaxMessage = (config.MaxServices+1)*peerwire.MaxFrame + besideServices
+
+// besideServices is room for the rest, such as the gates' allowances.
+const besideServices = 16 << 20
 
 // service is what the relay holds for one service's clients.
 type service struct {
@@ -116,10 +125,12 @@ func (s *service) take(epoch, number uint64, terms []byte, cuts uint64) {
 // stoppedTerms stops any encoded terms that it is appended to.
 var stoppedTerms, _ = proto.Marshal(&ebbv1.Terms{Stopped: true})
 
-// termsFor returns a client's terms: its service's, with its zone's prices, and stopped if the zone that it states is.
+// termsFor returns a client's terms: its service's, with its zone's prices. They are stopped
+// if the zone that it states is, or has a limit that no prices would keep it to.
 func (r *Relay) termsFor(p *Peer) []byte {
-	terms := p.service.encoded.in(p.place().Zone)
-	if lease.ZoneIn(r.delegation, p.zone).GetStopped() {
+	zoned, at := &p.service.encoded, r.locate(p)
+	terms := zoned.in(at.Zone)
+	if z := lease.ZoneIn(r.delegation, p.zone); z != nil && (z.GetStopped() || z.GetLimit() == 0 || zoned.omits(at.Zone)) {
 		return slices.Concat(terms, stoppedTerms)
 	}
 	return terms

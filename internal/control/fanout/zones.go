@@ -7,10 +7,14 @@ import (
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
-// place is where a client's extra work runs: in the cell that it names, or in the zone of its formed cell.
-func (p *Peer) place() cells.Place {
+// locate returns the zone that a client is counted and priced in, which is the one that it states, or else that of its formed cell.
+// The cell is the one that it names, or a [cells.HostName] if it is a guest in the formed cells of another zone, or of none.
+func (r *Relay) locate(p *Peer) cells.Place {
 	if p.placed == nil {
 		return cells.Place{Zone: p.zone, Cell: p.reader.Cell}
+	}
+	if host := p.placed.In(); p.zone != "" && p.zone != host && r.delegation.GetLocatesGuests() {
+		return cells.Place{Zone: p.zone, Cell: cells.HostName(host)}
 	}
 	return cells.Place{Zone: p.placed.In()}
 }
@@ -32,6 +36,9 @@ func (t *zonedTerms) in(zone string) []byte {
 	}
 	return t.others
 }
+
+// omits reports whether other zones have prices of their own, and this one has none. Call in first.
+func (t *zonedTerms) omits(zone string) bool { return len(t.zones) > 0 && t.zones[zone] == nil }
 
 func (t *zonedTerms) cut() {
 	t.zones, t.others = map[string][]byte{}, t.whole

@@ -1,6 +1,10 @@
 package governor
 
-import "time"
+import (
+	"time"
+
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
 
 // Allowance is how many attempts a second one version of a plan has grown to in the whole fleet. Cuts correct harm,
 // and this keeps new work from outrunning them. It counts attempts and not CPU, since a plan
@@ -50,6 +54,21 @@ func RestoreAllowance(attempts, runs float64) Allowance {
 // Shown returns the attempts and the runs that a successor may start from. It leaves out the latest growth, whose harm may have yet to show.
 func (a *Allowance) Shown() (attempts, runs float64) {
 	return max(a.settled, a.allowed*shownShare), a.proven
+}
+
+// Retreat describes the growth that the plan has given up and not regained, or is nil. [Allowance.Shown] would pass that off as a new plan's start.
+func (a *Allowance) Retreat() *pb.SavedRetreat {
+	if !a.harms && a.allowed >= a.reached {
+		return nil
+	}
+	return &pb.SavedRetreat{Allowed: a.allowed, Settled: a.settled, Reached: a.reached, Harms: a.harms}
+}
+
+// RestoreRetreat takes what [Allowance.Retreat] returned.
+func (a *Allowance) RestoreRetreat(r *pb.SavedRetreat) {
+	if r != nil {
+		a.allowed, a.settled, a.reached, a.harms = r.Allowed, r.Settled, r.Reached, r.Harms
+	}
 }
 
 // Most is the attempts that are allowed now.

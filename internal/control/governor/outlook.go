@@ -26,6 +26,9 @@ func (s *Scope) Outlook(plan string) Outlook {
 			continue
 		}
 		requests := sample{count: w.at.requests.rate()}
+		if requests.count == 0 && w.at.response.harms { // A verdict that has just been restored needs no requests to stand.
+			requests.count = 1
+		}
 		harmless := requests.withMean(w.at.response.harmless(plan))
 		if pace, all = pace.plus(requests.withMean(w.pace())), all.plus(harmless); w.at.response.harms {
 			harmed = harmed.plus(harmless)

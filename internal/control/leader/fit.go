@@ -22,14 +22,20 @@ func fit(t *ebbv1.Terms) (fitted *ebbv1.Terms, leftOut int) {
 	return dropShards(t, proto.Size(t)-maxTerms)
 }
 
-// fitSave keeps a state storable, since new gates and freed slices of caps wait for that. Shards go first: a successor
-// prices them anew within seconds. Then go named services' terms, and their whole states, which costs those a cold
+// fitSave keeps a state storable, since new gates and freed slices of caps wait for that. First go shards and features' weights: a successor
+// has both again within seconds. Then go named services' terms, and their whole states, which costs those a cold
 // start. Then go the last withdrawals, which it has to learn from the ledger again.
 func fitSave(s *ebbv1.PolicyState) {
 	over := proto.Size(s) - MaxSave
 	shrink := func(state *ebbv1.PolicyState, to func() *ebbv1.Terms) {
 		if before := proto.Size(state.Terms); over > 0 && before > 0 {
+			layouts := state.Terms.Features // The ledger's weights are of no use without them.
+			for _, f := range layouts {
+				f.Model = &ebbv1.FeatureModel{Layout: f.Model.GetLayout(), Cuts: f.Model.GetCuts()}
+			}
+			state.Terms.Features = nil
 			state.Terms = to()
+			state.Terms.Features = layouts
 			over -= before - proto.Size(state.Terms)
 		}
 	}
@@ -46,6 +52,7 @@ func fitSave(s *ebbv1.PolicyState) {
 	for over > 0 && len(s.Withdrawals) > 0 {
 		last := len(s.Withdrawals) - 1
 		over, s.Withdrawals = over-proto.Size(&ebbv1.PolicyState{Withdrawals: s.Withdrawals[last:]}), s.Withdrawals[:last]
+		s.ListsWithdrawals = false
 	}
 }
 

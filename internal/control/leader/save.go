@@ -43,17 +43,13 @@ func (l *Leader) Saved(now mono.Time, s *ebbv1.PolicyState) {
 	l.savedGates = s.GetGates()
 }
 
-// Inherit takes on another cluster's withdrawals and costs, and reports whether the next save holds them.
-// It does not in a cluster's first moments, before the policy has a state to save. The origin own is this cluster's.
-func (l *Leader) Inherit(now mono.Time, from *ebbv1.InheritRequest, own uint64) (held bool) {
-	l.withPolicy(now, func(mono.Time) {
-		withdrawn, costed := l.planner.policies.Inherit(from.Withdrawals), l.planner.policies.InheritCosts(from.Costs, own)
+// Inherit takes on what the plans of another cluster have learned and cost, and puts it in the next save. The origin own is this cluster's.
+func (l *Leader) Inherit(now mono.Time, from *ebbv1.InheritRequest, own uint64) {
+	l.withPolicy(now, func(now mono.Time) {
+		save := l.planner.policies.Inherit(now, from, own)
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		if held = l.save.GetTerms() != nil && costed != nil; held {
-			l.save, l.unsaved = proto.CloneOf(l.save), true
-			l.save.Withdrawals, l.save.Plans, l.save.Services = withdrawn, costed.Plans, costed.Services
-		}
+		save.Epoch = l.save.GetEpoch() // Its terms may still be a predecessor's.
+		l.save, l.unsaved = save, true
 	})
-	return held
 }

@@ -83,33 +83,37 @@ func (m *Market) fleetConstraints() (constraints []constraint) {
 	}
 	for i, most := range m.limits.Coverage {
 		if segment := m.terms.Segments[i]; most < 1 && segment.Skip == 0 {
-			load := func() (rate float64) {
-				for _, z := range m.zones {
-					rate += z.mostAttempts(i)
-				}
-				return rate
-			}
-			constraints = append(constraints, constraint{&segment.Bar, load, most * m.segments[i].share * m.rate(), m.scale(ratio(1, m.meanSize))})
+			load := func() float64 { return m.mostCoverage(i) }
+			constraints = append(constraints, constraint{&segment.Bar, load, most, m.scale(ratio(1, m.meanSize))})
 		}
 	}
 	return constraints
 }
 
-// mostAttempts is a segment's attempts per second if all its requests go to the cheapest shard.
-// Offers name no shard, and a country or a tenant may well live on one.
-func (z *zone) mostAttempts(segment int) (rate float64) {
-	prices, tiers := z.prices, z.tiers
-	for pool := range tiers {
-		if tiers[pool] != nil {
-			z.prices[pool], z.tiers[pool] = z.cheapest[pool], nil
+// mostCoverage is the share of a segment's requests that attempt a plan, if all of them come to the cheapest
+// shard of the cheapest zone. Offers name neither, and a country or a tenant may well live on one.
+func (m *Market) mostCoverage(segment int) (most float64) {
+	var own []*bid
+	for i := range m.bids {
+		if m.bids[i].Segment == segment {
+			own = append(own, &m.bids[i])
 		}
 	}
-	z.demand(1)
-	z.prices, z.tiers = prices, tiers
-	for p, wins := range z.wins[segment] {
-		rate += wins * z.segments[segment].attempted[p]
+	for _, z := range m.zones {
+		all := z.scratch()
+		all.own, all.perShare = own, ratio(1, m.segments[segment].share)
+		for pool, tiers := range z.tiers {
+			if tiers != nil {
+				all.prices[pool], all.tiers[pool] = z.cheapest[pool], nil
+			}
+		}
+		var coverage float64
+		for _, attempts := range all.demand(1).attempts {
+			coverage += attempts
+		}
+		most = max(most, coverage)
 	}
-	return rate
+	return most
 }
 
 var oneOfEach = func() (units [choose.MaxPlans]float64) {

@@ -59,9 +59,18 @@ func (all accounts) save() (saved []*pb.SavedPlan) {
 		saved = append(saved, &pb.SavedPlan{
 			Name: a.name, Version: a.version, CpuSeconds: a.total.used, DeliveredSeconds: a.total.delivered, Cost: a.money,
 			EnhancedReplies: a.enhancedReplies(), Imported: a.imported, HarmlessAttempts: &attempts, HarmlessRuns: &runs, TestedRuns: a.tested,
+			Retreat: a.allowance.Retreat(),
 		})
 	}
 	return saved
+}
+
+// find returns a version's account, or nil.
+func (all accounts) find(name, version string) *account {
+	if i := slices.IndexFunc(all, func(a *account) bool { return a.is(name, version) }); i >= 0 {
+		return all[i]
+	}
+	return nil
 }
 
 // open puts a version's account first. A plan keeps the spelling that it first had, since clients

@@ -54,6 +54,17 @@ func (p *plan) costMs(stage int) float64 {
 	return max(1e3*p.costs[stage].perUnit(), least)
 }
 
+// hasLearnedCost reports whether some stage on a pool no longer costs what was declared.
+func (p *plan) hasLearnedCost(pool string) bool {
+	const rounding = 1e-6
+	for j, s := range p.Stages {
+		if (s.Pool == pool || s.Or == pool) && math.Abs(p.costs[j].perUnit()-s.Cost.Seconds()) > rounding {
+			return true
+		}
+	}
+	return false
+}
+
 // learnCosts takes a step's reports for the i'th plan. It returns the CPU seconds of finished work
 // that the stages' costs leave out.
 func (b *Brain) learnCosts(i int, elapsed time.Duration, r *pb.Report) (apart float64) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/lanternfeed/ebb/internal/base/spelling"
+	"github.com/lanternfeed/ebb/internal/control/binning"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -17,3 +18,6 @@ func (b *Brain) featureTerms() []*pb.FeatureTerms {
 		})
 	})
 }
+
+// Layouts returns those of the service's features.
+func (b *Brain) Layouts() *binning.Layouts { return b.traffic.features }

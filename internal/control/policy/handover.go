@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -48,18 +49,14 @@ func (b *Brain) save(now mono.Time) *pb.PolicyState {
 	s := &pb.PolicyState{
 		Format: stateFormat, Terms: b.out.Terms, ConfigDigest: b.cfg.Digest, Limit: b.limit,
 		Clients: b.traffic.clients, NextTickS: b.tickAt.Sub(now).Seconds(),
-		Plans: b.accounts.save(), Withdrawals: b.values.withdrawn.save(b.plans),
-		Crowded: b.traffic.crowded, RoundOwed: b.frontEnds.unfinished(), Governor: b.scope.Save(),
-	}
-	for _, p := range b.pools {
-		s.Pools = append(s.Pools, &pb.SavedPool{Name: p.Name, Share: p.share, CutBy: p.cutBy})
+		Crowded: b.traffic.crowded, RoundOwed: b.frontEnds.unfinished(),
 	}
 	for _, name := range slices.Sorted(maps.Keys(b.endpoints)) {
 		if saved := b.endpoints[name].Save(now, name); saved != nil {
 			s.Tails = append(s.Tails, saved)
 		}
 	}
-	return s
+	return WithBelongings(s, b.Belongings())
 }
 
 func (b *Brain) restore(now mono.Time, s *pb.PolicyState) {
@@ -71,7 +68,7 @@ func (b *Brain) restore(now mono.Time, s *pb.PolicyState) {
 	if b.traffic.crowded = s.Crowded; s.RoundOwed {
 		b.frontEnds.owed = roundPeriods
 	}
-	b.scope.Restore(s.Governor)
+	b.restrain(now, BelongingsIn(s))
 	if len(s.Governor.GetSignals()) > 0 {
 		b.traffic.heard = forgetAfter // Baseline has been measured already.
 	}
@@ -102,9 +99,6 @@ func (b *Brain) restore(now mono.Time, s *pb.PolicyState) {
 		}
 	}
 	b.traffic.features.Restore(now, s.Terms.Features)
-	for _, w := range s.Withdrawals {
-		b.values.withdrawn[keyOf(w)] = w
-	}
 	for _, segment := range s.Terms.Segments {
 		// Segments keep their places, and so the use of their own estimates.
 		if key := spelling.Key(segment.Name); key != "" && !b.traffic.configured[key] {
@@ -112,6 +106,9 @@ func (b *Brain) restore(now mono.Time, s *pb.PolicyState) {
 		}
 		for i, p := range s.Terms.Plans[:min(len(s.Terms.Plans), len(segment.Plans))] {
 			b.values.restore(segment.Name, p, market.Unscaled(p, segment.Plans[i]))
+			if w := (&pb.SavedWithdrawal{Segment: segment.Name, Plan: p.Name, Version: p.Version}); !s.ListsWithdrawals && segment.Plans[i].Ceiling == 0 {
+				b.values.withdrawn[keyOf(w)] = cmp.Or(b.values.withdrawn[keyOf(w)], w)
+			}
 		}
 	}
 }

@@ -6,16 +6,6 @@ import (
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
-// Inherit adds the withdrawals of a cluster that is being imported, and returns all that a save should now hold.
-func (b *Brain) Inherit(withdrawn []*pb.SavedWithdrawal) []*pb.SavedWithdrawal {
-	for _, w := range withdrawn {
-		if b.values.withdrawn[keyOf(w)] == nil {
-			b.values.withdrawn[keyOf(w)], b.stale = w, true
-		}
-	}
-	return b.values.withdrawn.save(b.plans)
-}
-
 // Costs splits each of a saved state's accounts by the cluster that spent it. The origin own stands for the one that saved it.
 func Costs(saved *pb.PolicyState, own uint64) (costs []*pb.PlanCost) {
 	for _, service := range saved.GetServices() {
@@ -46,19 +36,18 @@ func (a *account) exchange(out, in *pb.PlanCost) {
 	a.replies += in.GetEnhancedReplies() - out.GetEnhancedReplies()
 }
 
-// InheritCosts adds another cluster's [Costs] to those of this one, whose origin is own, and returns the accounts that a save should now hold.
+// InheritCosts adds another cluster's [Costs] to those of this one, whose origin is own.
 // A cluster's costs only grow, so only the largest from each origin counts. Importing one again, or by way of another, adds nothing twice.
-func (b *Brain) InheritCosts(costs []*pb.PlanCost, own uint64) []*pb.SavedPlan {
+func (b *Brain) InheritCosts(costs []*pb.PlanCost, own uint64) {
 	for _, c := range costs {
-		if i := slices.IndexFunc(b.accounts, func(a *account) bool { return a.is(c.Name, c.Version) }); i >= 0 {
-			b.accounts[i].inherit(c, own)
+		if a := b.accounts.find(c.Name, c.Version); a != nil {
+			a.inherit(c, own)
 		} else if len(b.accounts) < maxAccounts {
 			a := &account{name: c.Name, version: c.Version}
 			a.inherit(c, own)
 			b.accounts = append(b.accounts, a)
 		}
 	}
-	return b.accounts.save()
 }
 
 func (a *account) inherit(c *pb.PlanCost, own uint64) {

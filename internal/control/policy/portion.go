@@ -6,7 +6,6 @@ import (
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/control/cells"
 	"github.com/lanternfeed/ebb/internal/control/market"
-	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
 // Portion is what one service may have of the things that it shares with others, each from 0 to 1.
@@ -71,42 +70,4 @@ func (b *Brain) clear(now mono.Time, whole []float64, limits market.Limits) {
 	for k, c := range b.caps {
 		b.out.Uses[Shared{Cap: c.Name}] = map[cells.Site]Use{{}: {Wants: ratio(b.market.WantedOfCap(k), wholeCaps[k]), Size: 1}}
 	}
-}
-
-// Belongings are what must follow a plan from one service to another: what it has cost, and where it was withdrawn.
-type Belongings struct {
-	Accounts    []*pb.SavedPlan
-	Withdrawals []*pb.SavedWithdrawal
-}
-
-// Release gives up the belongings of the plans that are another service's.
-func (b *Brain) Release(foreign func(plan string) bool) (gone Belongings) {
-	b.accounts = slices.DeleteFunc(b.accounts, func(a *account) bool {
-		if foreign(a.name) {
-			gone.Accounts = append(gone.Accounts, accounts{a}.save()...)
-		}
-		return foreign(a.name)
-	})
-	for _, w := range b.values.withdrawn.save(b.plans) {
-		if foreign(w.Plan) {
-			gone.Withdrawals = append(gone.Withdrawals, w)
-			delete(b.values.withdrawn, keyOf(w))
-		}
-	}
-	return gone
-}
-
-// Adopt takes what another service has released, after SetConfig has given it those plans.
-func (b *Brain) Adopt(more Belongings) {
-	for _, moved := range restoreAccounts(more.Accounts) {
-		if i := slices.IndexFunc(b.accounts, func(a *account) bool { return a.is(moved.name, moved.version) }); i >= 0 {
-			*b.accounts[i] = *moved
-		} else if len(b.accounts) < maxAccounts {
-			b.accounts = append(b.accounts, moved)
-		}
-	}
-	for _, p := range b.plans {
-		p.Name = p.name
-	}
-	b.Inherit(more.Withdrawals)
 }

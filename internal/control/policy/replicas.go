@@ -31,7 +31,8 @@ func (b *Brain) DrawCurves(now mono.Time) bool {
 
 func (b *Brain) facts(p *pool) advice.Pool {
 	facts := advice.Pool{Spare: p.spare(&p.resource), Booking: overbookOpportunistic, CoreShare: 1}
-	if p.extra > 0 { // Until gates have timed some work in their slots, costs are as declared, in a core's time.
+	// Until gates have timed some work in their slots, for this leader or an earlier one, costs are as declared, in a core's time.
+	if p.extra > 0 || slices.ContainsFunc(b.plans, func(each *plan) bool { return each.hasLearnedCost(p.Name) }) {
 		facts.CoreShare = max(b.coreShare(p.Name), 1e-3)
 	}
 	facts.Held = slices.ContainsFunc(b.plans, b.isStopped)
@@ -134,6 +135,9 @@ func (b *Brain) needs(t *pb.Terms) (needs []*cells.Need) {
 			BytesCost: b.cfg.CrossZoneCostPerGB * b.census.Bytes(p.Name) / 1e9 / (value / wanted), Cutoff: p.cutoff(t.Endpoints),
 		}
 		n.Allowed, n.Demand = allowed, slices.DeleteFunc(n.Demand, func(w cells.Want) bool { return b.limitIn(w.Zone) == 0 })
+		for i, w := range n.Demand {
+			n.Demand[i].Place = w.Hosted()
+		}
 		needs = append(needs, n)
 	}
 	return needs

@@ -66,6 +66,9 @@ type pool struct {
 	shards     map[string]*resource // the live ones
 	shardNames []string             // sorted
 
+	// surplusShare is the part of the gates' time that was not core time, when they last reported.
+	surplusShare float64
+
 	store storeState
 	// elapsed is the time that the recent use of a pool with no gates was gathered in.
 	elapsed float64
@@ -168,6 +171,9 @@ func (p *pool) learn(elapsed time.Duration, r *pb.PoolReport) {
 	p.elapsed = p.elapsed*keep + elapsed.Seconds()
 	p.fade(keep)
 	p.add(r.GetGates().GetUse())
+	if r.GetGates().GetUse().GetTotal() > 0 {
+		p.surplusShare = ratio(p.surplus, p.total)
+	}
 	p.latest.fade(fade(elapsed, step))
 	p.latest.add(r.GetGates().GetUse())
 	for _, s := range p.shards {

@@ -132,7 +132,4 @@ func (v *values) restore(segment string, p *pb.PlanTerms, t *pb.ValueTerms) {
 	key := keyFor(segment, p.Name, p.Version)
 	doubt := min(max((t.Holdout-holdoutSure)/(holdoutUnsure-holdoutSure), 0), 1)
 	v.adopted[key] = value{t.Slope, t.PeerSlope, t.Offset, t.Unhinted, doubt}
-	if t.Ceiling == 0 && v.withdrawn[key] == nil {
-		v.withdrawn[key] = &pb.SavedWithdrawal{Segment: segment, Plan: p.Name, Version: p.Version}
-	}
 }

@@ -25,6 +25,20 @@ func (w withdrawals) enter(e *pb.Estimate, provisional bool) (withdrew bool) {
 	return was == nil
 }
 
+// merge adds the grounds of a withdrawal that was made elsewhere.
+func (w withdrawals) merge(other *pb.SavedWithdrawal) {
+	if w[keyOf(other)] == nil {
+		w[keyOf(other)] = other
+		return
+	}
+	if !other.OnlyGuardrails {
+		w.enter(&pb.Estimate{Segment: other.Segment, Plan: other.Plan, Version: other.Version}, other.Provisional)
+	}
+	for _, g := range other.Guardrails {
+		w.breakGuardrail(other, g)
+	}
+}
+
 // review ends a withdrawal if the plan is shown to help, or if the harm was never seen but through
 // outcomes that have turned out to be lopsided.
 func (w withdrawals) review(e *pb.Estimate, bias pb.Bias) {

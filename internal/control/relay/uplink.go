@@ -152,7 +152,7 @@ func (r *Relay) attach(ctx context.Context, u *uplink) (heard bool, err error) {
 	watchdog := time.AfterFunc(fanout.ControllerSilence, func() { end(errSilent) })
 	defer watchdog.Stop()
 
-	stream, err := ebbv1.NewControlClient(conn).Attach(admitted)
+	stream, err := ebbv1.NewControlClient(conn).Attach(admitted, grpc.MaxCallRecvMsgSize(fanout.MaxMessage))
 	if err != nil {
 		return false, errors.Join(context.Cause(ctx), err)
 	}

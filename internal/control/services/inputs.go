@@ -5,9 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/reflect/protoreflect"
-
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/control/cells"
 	"github.com/lanternfeed/ebb/internal/control/policy"
@@ -46,7 +43,7 @@ func (a *All) keepCommon(r *pb.Report) *pb.Report {
 	if r == nil || len(a.list) == 1 {
 		return r
 	}
-	common, own := shallow(r), &pb.Report{Clients: r.Clients}
+	common, own := policy.Shallow(r), &pb.Report{Clients: r.Clients}
 	common.Clients = nil
 	a.common.Add(common)
 	for _, p := range r.Pools {
@@ -77,8 +74,8 @@ func (a *All) shareReports(now mono.Time) {
 		own := &pb.Report{}
 		for _, c := range s.config.Pools {
 			if p := pools[c.Name]; p != nil && !c.Local {
-				p = shallow(p)
-				p.Gates = shallow(p.Gates)
+				p = policy.Shallow(p)
+				p.Gates = policy.Shallow(p.Gates)
 				p.Gates.Stages, own.Pools = stages[c.Name][s], append(own.Pools, p)
 			}
 			if i := slices.IndexFunc(r.Stores, func(s *pb.StoreReport) bool { return c.Store && s.Name == c.Name }); i >= 0 {
@@ -92,16 +89,6 @@ func (a *All) shareReports(now mono.Time) {
 		}
 		s.Report(now, own)
 	}
-}
-
-// shallow returns a copy of m that shares its parts.
-func shallow[M proto.Message](m M) M {
-	to := m.ProtoReflect().New()
-	m.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, v protoreflect.Value) bool {
-		to.Set(field, v)
-		return true
-	})
-	return to.Interface().(M)
 }
 
 // Gates takes the whole list of live gates. The default service gets those of pools that are not configured, to point them out.
@@ -146,7 +133,7 @@ func (a *All) Estimates(now mono.Time, e *pb.Estimates) {
 	}
 	estimates, guardrails := byOwner(a, e.Estimates, (*pb.Estimate).GetPlan), byOwner(a, e.Guardrails, (*pb.GuardrailVerdict).GetPlan)
 	for _, s := range a.list {
-		own := shallow(e)
+		own := policy.Shallow(e)
 		own.Estimates, own.Guardrails = estimates[s], guardrails[s]
 		s.Estimates(now, own)
 	}

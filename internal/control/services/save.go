@@ -1,49 +1,60 @@
 package services
 
 import (
-	"cmp"
+	"maps"
+	"slices"
 
-	"google.golang.org/protobuf/proto"
-
+	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/control/policy"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
-// save joins the services' latest states. The withdrawals are kept together, since they belong to plans and not to services.
+// save joins the services' latest states, each with its plans' belongings as they are now. So a plan that has just moved is in exactly one.
+// The withdrawals are kept together, where they outlast a state that there is no room for.
 func (a *All) save() *pb.PolicyState {
-	first := cmp.Or(a.list[0].saved, &pb.PolicyState{})
-	all := proto.CloneOf(first)
-	all.Services, all.Withdrawals = nil, a.Inherit(nil)
+	var named []*pb.SavedService
+	var withdrawn []*pb.SavedWithdrawal
 	for _, s := range a.list[1:] {
-		if s.saved != nil {
-			if len(s.saved.Withdrawals) > 0 {
-				s.saved = proto.CloneOf(s.saved)
-				s.saved.Withdrawals = nil
-			}
-			all.Services = append(all.Services, &pb.SavedService{Name: s.name, State: s.saved})
+		state := policy.WithBelongings(s.saved, s.Belongings())
+		withdrawn, state.Withdrawals = append(withdrawn, state.Withdrawals...), nil
+		named = append(named, &pb.SavedService{Name: s.name, State: state})
+	}
+	all := policy.WithBelongings(a.list[0].saved, a.list[0].Belongings())
+	// Those of plans that are gone come last, and are dropped first.
+	all.Services, all.Withdrawals, all.ListsWithdrawals = named, append(withdrawn, all.Withdrawals...), true
+	return all
+}
+
+// statesIn splits a save, which may be nil, by service.
+func statesIn(saved *pb.PolicyState) map[string]*pb.PolicyState {
+	states := map[string]*pb.PolicyState{"": saved}
+	for _, each := range saved.GetServices() {
+		states[each.Name] = policy.Shallow(each.State)
+		states[each.Name].ListsWithdrawals = true // None is dropped from a save that still has a named service.
+	}
+	return states
+}
+
+// Bequeath returns each service's belongings in a save, but for the withdrawals, which are listed beside them.
+func Bequeath(saved *pb.PolicyState) (all []*pb.Belongings) {
+	states := statesIn(saved)
+	for _, name := range slices.Sorted(maps.Keys(states)) {
+		if held := policy.BelongingsIn(states[name]); len(held.Plans) > 0 {
+			held.Withdrawals, all = nil, append(all, held)
 		}
 	}
 	return all
 }
 
-// Inherit adds the withdrawals of a cluster that is being imported, and returns all that a save should now hold.
-func (a *All) Inherit(withdrawn []*pb.SavedWithdrawal) (all []*pb.SavedWithdrawal) {
-	a.handOut(policy.Belongings{Withdrawals: withdrawn})
-	for _, s := range a.list[1:] {
-		all = append(all, s.Inherit(nil)...)
+// Inherit takes what the plans of another cluster have learned and cost, and returns a save that holds it. The origin own is this cluster's.
+func (a *All) Inherit(now mono.Time, from *pb.InheritRequest, own uint64) *pb.PolicyState {
+	for s, costs := range byOwner(a, from.Costs, (*pb.PlanCost).GetName) {
+		s.InheritCosts(costs, own)
 	}
-	return append(all, a.list[0].Inherit(nil)...) // Those of plans that are gone come last, and are dropped first.
-}
-
-// InheritCosts is [policy.Brain.InheritCosts] for every service. It returns a state that holds them, or nil while some service has none to save.
-func (a *All) InheritCosts(costs []*pb.PlanCost, own uint64) *pb.PolicyState {
-	sorted := byOwner(a, costs, (*pb.PlanCost).GetName)
-	for _, s := range a.list {
-		if s.saved.GetTerms() == nil {
-			return nil
+	for _, held := range append([]*pb.Belongings{{Withdrawals: from.Withdrawals}}, from.Belongings...) {
+		for s, part := range policy.Divide(held, a.owner) {
+			s.Merge(now, part)
 		}
-		s.saved = proto.CloneOf(s.saved)
-		s.saved.Plans = s.InheritCosts(sorted[s], own)
 	}
 	return a.save()
 }

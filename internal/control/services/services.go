@@ -15,6 +15,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/base/spelling"
 	"github.com/lanternfeed/ebb/internal/control/advice"
+	"github.com/lanternfeed/ebb/internal/control/binning"
 	"github.com/lanternfeed/ebb/internal/control/cells"
 	"github.com/lanternfeed/ebb/internal/control/market"
 	"github.com/lanternfeed/ebb/internal/control/meter"
@@ -36,7 +37,7 @@ const (
 
 // All is every service's policy. It is not safe for concurrent use.
 type All struct {
-	seed     uint64
+	seed     uint64 // for the next service that starts
 	settings Settings
 	list     []*service // the default one first
 	byName   map[string]*service
@@ -73,13 +74,8 @@ type service struct {
 // New starts a leader's policies. saved is the last state that a predecessor gave out, or nil.
 func New(now mono.Time, s Settings, saved *pb.PolicyState, seed uint64) *All {
 	a := &All{seed: seed, common: meter.NewMerger(seed), sharedAt: now, savedAt: now, strays: map[string]mono.Time{}}
-	states := map[string]*pb.PolicyState{"": saved}
-	for _, each := range saved.GetServices() {
-		states[each.Name] = each.State
-	}
-	a.configure(now, s, states)
+	a.configure(now, s, statesIn(saved))
 	a.Set(now, s)
-	a.Inherit(saved.GetWithdrawals())
 	return a
 }
 
@@ -97,18 +93,25 @@ func (a *All) Set(now mono.Time, s Settings) {
 
 // configure starts and ends services. A new one starts from its saved state, if there is one.
 func (a *All) configure(now mono.Time, settings Settings, states map[string]*pb.PolicyState) {
-	before, former := a.byName, a.list
+	before, held := a.byName, map[string]*pb.Belongings{}
+	for name, s := range before {
+		held[name] = s.Belongings()
+	}
+	for name, state := range states {
+		held[name] = policy.BelongingsIn(state)
+	}
 	a.list, a.byName, a.byPlan = nil, map[string]*service{}, map[string]*service{}
 	configs, limits := settings.Config.ByService(), settings.limits()
 	for i, cfg := range configs {
 		name := ""
-		if cfg = settings.withoutStoppedPlans(cfg); i > 0 {
+		if cfg = settings.scoped(cfg); i > 0 {
 			name = cfg.Services[0].Name
 		}
 		s := before[name]
 		if s == nil {
 			began := now.Add(-stagger * time.Duration(i) / time.Duration(len(configs)))
-			s = &service{name: name, saved: states[name], Brain: policy.New(cfg, states[name], began, a.seed+uint64(i))}
+			s = &service{name: name, saved: states[name], Brain: policy.New(cfg, states[name], began, a.seed)}
+			a.seed++
 		}
 		if s.SetConfig(now, cfg); len(settings.Scoped)+len(a.settings.Scoped) > 0 {
 			s.SetLimits(now, limits)
@@ -118,14 +121,7 @@ func (a *All) configure(now mono.Time, settings Settings, states map[string]*pb.
 			a.byPlan[spelling.Key(p.Name)] = s
 		}
 	}
-	for _, name := range slices.Sorted(maps.Keys(states)) {
-		if a.byName[name] == nil {
-			a.handOut(policy.Belongings{Accounts: states[name].GetPlans()})
-		}
-	}
-	for _, s := range slices.Concat(former, a.list) {
-		a.sortOut(s)
-	}
+	a.handOut(now, held)
 	a.settings = settings
 	a.findShared()
 	a.findJoint()
@@ -145,18 +141,20 @@ func (a *All) owner(plan string) *service {
 	return a.list[0]
 }
 
-// sortOut passes on what a service holds of other services' plans.
-func (a *All) sortOut(s *service) {
-	a.handOut(s.Release(func(plan string) bool { return a.owner(plan) != s }))
-}
-
-func (a *All) handOut(gone policy.Belongings) {
-	if len(gone.Accounts)+len(gone.Withdrawals) == 0 {
-		return
-	}
-	accounts, withdrawals := byOwner(a, gone.Accounts, (*pb.SavedPlan).GetName), byOwner(a, gone.Withdrawals, (*pb.SavedWithdrawal).GetPlan)
+// handOut passes what each service held, by its name, to the services that have those plans now.
+func (a *All) handOut(now mono.Time, held map[string]*pb.Belongings) {
 	for _, s := range a.list {
-		s.Adopt(policy.Belongings{Accounts: accounts[s], Withdrawals: withdrawals[s]})
+		s.Release(func(plan string) bool { return a.owner(plan) != s })
+	}
+	for _, from := range slices.Sorted(maps.Keys(held)) {
+		parts := policy.Divide(held[from], a.owner)
+		for to, part := range parts {
+			if to.name != from {
+				to.Adopt(now, part)
+			} else if len(parts) > 1 { // A plan that leaves has ended the verdicts that it shared with those that stay.
+				to.Merge(now, &pb.Belongings{Plans: part.Plans, Governor: part.Governor})
+			}
+		}
 	}
 }
 
@@ -183,6 +181,7 @@ func (a *All) Advance(now mono.Time) (changes []Change, save *pb.PolicyState) {
 		a.sharedAt = now
 		a.shareReports(now)
 		a.divide(now)
+		a.separateLayouts(now)
 	}
 	for i, out := range a.advanceEach(now) {
 		s := a.list[i]
@@ -202,6 +201,14 @@ func (a *All) Advance(now mono.Time) (changes []Change, save *pb.PolicyState) {
 		save, a.savedAt, a.unsaved = a.save(), now, false
 	}
 	return changes, save
+}
+
+func (a *All) separateLayouts(now mono.Time) {
+	all := make([]*binning.Layouts, len(a.list))
+	for i, s := range a.list {
+		all[i] = s.Layouts()
+	}
+	binning.Separate(now, all)
 }
 
 // advanceEach uses several cores if there are many services. They share nothing that changes, so the result is the same.

@@ -35,6 +35,7 @@ plans:
 // tenant is one service's clients. Its plan has the service's name.
 type tenant struct {
 	name, zone, shard string
+	segment, cell     string
 	rate, unit        float64
 	endpoints         int
 	chooser           *choose.Chooser
@@ -91,7 +92,7 @@ func (w *world) run(d time.Duration) {
 			n.attempts += w.serve(n, gates) / d.Seconds()
 			r := n.meter.Drain(round)
 			if n.zone != "" {
-				meter.Locate(r, n.zone, "")
+				meter.Locate(r, n.zone, n.cell)
 			}
 			req.Services = append(req.Services, &pb.ServiceRequest{Name: n.name, Report: &pb.Report{Clients: r}})
 		}
@@ -124,7 +125,7 @@ func termsIn(t *pb.Terms, zone string) *pb.Terms {
 
 func (w *world) serve(n *tenant, gates *meter.Gate) (attempts float64) {
 	for i := range int(n.rate * round.Seconds()) {
-		in := choose.Input{Endpoint: fmt.Sprint(n.name, i%n.endpoints), Shard: n.shard, Hints: []choose.Hint{{Plan: n.name, Value: n.unit * w.rnd.ExpFloat64()}}}
+		in := choose.Input{Endpoint: fmt.Sprint(n.name, i%n.endpoints), Shard: n.shard, Segment: n.segment, Hints: []choose.Hint{{Plan: n.name, Value: n.unit * w.rnd.ExpFloat64()}}}
 		d := n.chooser.Decide(w.now, &in, w.rnd.Uint64())
 		ending := d.Reason
 		if d.Plan != nil {
@@ -206,7 +207,7 @@ func TestAPlansCostAndWithdrawalFollowItBetweenServicesAndLeaders(t *testing.T) 
 	t.Parallel()
 	w := newWorld(t, twoServices, "a", "b")
 	w.run(20 * time.Second)
-	w.all.Inherit([]*pb.SavedWithdrawal{{Plan: "a"}})
+	w.all.Inherit(w.now, &pb.InheritRequest{Withdrawals: []*pb.SavedWithdrawal{{Plan: "a"}}}, 1)
 	hours := func() float64 {
 		s, _, _ := w.all.Status(w.now, "")
 		return s.Plans[slices.IndexFunc(s.Plans, func(p *pb.PlanStatus) bool { return p.Name == "a" })].CpuHours

@@ -48,17 +48,21 @@ func (s Settings) StoppedPlans() (plans []string) {
 	return plans
 }
 
-// withoutStoppedPlans turns those off. The digest changes too, so that no successor goes on with terms that have them.
-func (s Settings) withoutStoppedPlans(cfg *config.Config) *config.Config {
-	for i, p := range cfg.Plans {
-		// A limit of 0 is a stop too, and a stop's limit is 0.
-		if j := slices.IndexFunc(s.Scoped, func(c *pb.LoggedChange) bool { return c.Limit == 0 && spelling.Same(c.Plan, p.Name) }); j >= 0 {
-			next := *cfg
-			next.Plans, next.Digest = slices.Clone(cfg.Plans), 31*cfg.Digest+s.Scoped[j].Number
-			next.Plans[i].Mode, cfg = pb.PlanMode_PLAN_MODE_OFF, &next
+// scoped returns one service's configuration with its stopped plans off. Each stop or limit that
+// concerns the service changes the digest, so that no successor goes on with terms that were made without it.
+func (s Settings) scoped(cfg *config.Config) *config.Config {
+	next := *cfg
+	next.Plans = slices.Clone(cfg.Plans)
+	for _, c := range s.Scoped {
+		i := slices.IndexFunc(cfg.Plans, func(p config.Plan) bool { return spelling.Same(c.Plan, p.Name) })
+		if i >= 0 && c.Limit == 0 { // A limit of 0 is a stop too, and a stop's limit is 0.
+			next.Plans[i].Mode = pb.PlanMode_PLAN_MODE_OFF
+		}
+		if i >= 0 || c.Zone != "" {
+			next.Digest = 31*next.Digest + c.Number
 		}
 	}
-	return cfg
+	return &next
 }
 
 func (s Settings) limits() policy.Limits {

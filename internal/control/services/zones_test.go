@@ -156,3 +156,34 @@ func TestAZonesStopOrLimitReachesPricesLoansAndExplanations(t *testing.T) {
 		t.Errorf("a plan that is limited to 0%% is explained as %v", e)
 	}
 }
+
+func TestMaxCoverageHoldsForASegmentThatLivesInTheCheapestZone(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, twoServices+"segments: {minors: {max_coverage: 20%}}", "a", "a")
+	east, west := w.tenants[0], w.tenants[1]
+	east.zone, east.segment, east.rate, west.zone, west.rate = "east", "minors", 100, "west", 300
+	w.reach = []cells.Reach{gatesIn("east", "east"), gatesIn("west", "west")}
+	w.reach[0].Cores = 3
+	for _, scoped := range [][]*pb.LoggedChange{nil, {stopOf("", "west")}} {
+		w.scope(scoped...)
+		if w.settle(15 * time.Second); east.attempts > 0.24*east.rate || east.attempts < 0.12*east.rate {
+			t.Errorf("under %v, the segment has %v attempts a second", scoped, east.attempts)
+		}
+	}
+}
+
+func TestAZonesLimitHoldsOnGatesThatStateNoZone(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, twoServices, "a", "a")
+	for i, n := range w.tenants {
+		n.zone, n.cell, n.rate = fmt.Sprint(i), cells.HostName(""), 200
+	}
+	w.reach = []cells.Reach{{Serves: []cells.Place{{}}, Cores: cores}}
+	w.scope(limitOf("", "1", 0.2))
+	if free, limited := w.settle(15 * time.Second); free < 0.45 || limited < 0.05 || limited > 0.13 {
+		t.Errorf("the zones use %.2f and %.2f of the pool", free, limited)
+	}
+	if demand := w.all.Needs()[0].Demand; len(demand) == 0 || slices.ContainsFunc(demand, func(d cells.Want) bool { return d.Place != cells.Place{} }) {
+		t.Errorf("replicas are wanted at %v, where there are no cells", demand)
+	}
+}

@@ -7,8 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/lanternfeed/ebb/internal/base/wait"
 	"github.com/lanternfeed/ebb/internal/wire/identity"
@@ -24,8 +28,11 @@ const (
 
 const confirmEvery = 20 * time.Millisecond
 
+// lastWins are the changes that are sent again if another overtakes them while their sender waits.
+var lastWins = []ebbv1.ChangeKind{ebbv1.ChangeKind_CHANGE_KIND_CONFIG, ebbv1.ChangeKind_CHANGE_KIND_ROLLBACK, ebbv1.ChangeKind_CHANGE_KIND_CONFIG_AFTER}
+
 // Client talks to one cluster. It is safe for concurrent use. A refusal comes
-// back as a gRPC status: InvalidArgument, NotFound or PermissionDenied.
+// back as a gRPC status: InvalidArgument, Aborted, NotFound or PermissionDenied.
 type Client struct {
 	conn *leaderConn
 	rpc  ebbv1.AdminClient
@@ -135,10 +142,24 @@ func (c *Client) change(ctx context.Context, by Author, req *ebbv1.ChangeRequest
 	return c.Change(ctx, req)
 }
 
-// Change makes a change that has its own id, and so takes effect only once.
+// Change makes a change that has its own id, and so takes effect only once. Unless it is a stop, it names the last change
+// before it, so that a request which is given up and arrives late can undo nothing. A resume or a limit that is overtaken fails with Aborted.
 func (c *Client) Change(ctx context.Context, req *ebbv1.ChangeRequest) (*ebbv1.ChangeResponse, error) {
 	req.Who, req.Why = strings.ToValidUTF8(req.GetWho(), "\uFFFD"), strings.ToValidUTF8(req.GetWhy(), "\uFFFD")
-	return c.rpc.Change(ctx, req)
+	if kind := req.GetKind(); kind == ebbv1.ChangeKind_CHANGE_KIND_STOP || kind == ebbv1.ChangeKind_CHANGE_KIND_SCOPED_STOP {
+		return c.rpc.Change(ctx, req)
+	}
+	for {
+		if controls, err := c.rpc.GetControls(ctx, &ebbv1.GetControlsRequest{}); err == nil {
+			req.Seen = new(controls.GetLastChange())
+		} else if status.Code(err) != codes.Unimplemented { // A leader of 0.4 takes the change without.
+			return nil, err
+		}
+		resp, err := c.rpc.Change(ctx, req)
+		if status.Code(err) != codes.Aborted || !slices.Contains(lastWins, req.GetKind()) {
+			return resp, err
+		}
+	}
 }
 
 // Bequest returns what an import takes from the controllers. It works on a retired cluster too.
@@ -146,7 +167,7 @@ func (c *Client) Bequest(ctx context.Context) (*ebbv1.Bequest, error) {
 	return c.rpc.Bequeath(ctx, &ebbv1.BequeathRequest{})
 }
 
-// Inherit adds another cluster's withdrawals and costs. Given its signing key, it also has users hashed as they were there.
+// Inherit adds what another cluster's plans have learned and cost. Given its signing key, it also has users hashed as they were there.
 func (c *Client) Inherit(ctx context.Context, req *ebbv1.InheritRequest) error {
 	_, err := c.rpc.Inherit(ctx, req)
 	return err

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/lanternfeed/ebb/internal/base/wait"
+	"github.com/lanternfeed/ebb/internal/control/fanout"
 	"github.com/lanternfeed/ebb/internal/wire/identity"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 	"github.com/lanternfeed/ebb/transport"
@@ -153,7 +154,7 @@ func (l *leaderConn) Invoke(ctx context.Context, method string, in, out any, opt
 				err = status.Error(codes.Unavailable, "this server is not a controller")
 			} else if err == nil {
 				attempt, cancel := context.WithTimeout(admitted, patience)
-				err = conn.Invoke(attempt, method, in, out, opts...)
+				err = conn.Invoke(attempt, method, in, out, append(opts, grpc.MaxCallRecvMsgSize(fanout.MaxMessage))...)
 				cancel()
 			}
 			if !l.retryable(err) {

@@ -12,6 +12,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/lanternfeed/ebb/internal/base/spelling"
+	"github.com/lanternfeed/ebb/internal/control/meter"
+	"github.com/lanternfeed/ebb/internal/ops/statusview"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -53,20 +55,26 @@ func (c *Client) changeIn(ctx context.Context, by Author, in Scope, kind ebbv1.C
 	if err := c.checkUpgraded(ctx); err != nil {
 		return nil, err
 	}
-	if err := c.checkKnown(ctx, in); err != nil {
+	if err := c.checkKnown(ctx, in, limit); err != nil {
 		return nil, err
 	}
 	return c.change(ctx, by, &ebbv1.ChangeRequest{Kind: kind, Plan: in.Plan, Zone: in.Zone, Limit: limit})
 }
 
-// checkKnown refuses a misspelt name, whose stop would be confirmed and stop nothing.
-func (c *Client) checkKnown(ctx context.Context, in Scope) error {
-	if in.Unseen {
+// checkKnown refuses a misspelt name, whose stop would be confirmed and stop nothing. It also refuses a limit that could not be kept.
+func (c *Client) checkKnown(ctx context.Context, in Scope, limit float64) error {
+	needsPrices := in.Zone != "" && 0 < limit && limit < 1
+	if in.Unseen && !needsPrices {
 		return nil
 	}
 	s, err := c.Status(ctx)
 	if err != nil {
 		return err
+	}
+	if needsPrices && len(s.GetZones()) >= meter.MaxZones {
+		return status.Errorf(codes.InvalidArgument, "the cluster has %d zones or more, which is too many to price apart; a zone can only be stopped, or limited to 0%%", meter.MaxZones)
+	} else if in.Unseen {
+		return nil
 	}
 	var plans, zones []string
 	for _, p := range s.GetPolicy().GetPlans() {
@@ -85,6 +93,9 @@ func (c *Client) checkKnown(ctx context.Context, in Scope) error {
 	slices.Sort(known)
 	known = slices.DeleteFunc(slices.Compact(known), func(name string) bool { return name == "" })
 	if name := cmp.Or(in.Plan, in.Zone); !slices.Contains(known, spelling.Key(name)) {
+		for i := range known {
+			known[i] = statusview.Printable(known[i])
+		}
 		return status.Errorf(codes.NotFound, "there is no %s %q; the cluster has %s%s", kind, name, cmp.Or(strings.Join(known, ", "), "none"), hint)
 	}
 	return nil

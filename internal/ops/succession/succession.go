@@ -1,5 +1,5 @@
 // Package succession imports one cluster into another: its records, estimates, costs, signing keys, configuration,
-// stop, limit and withdrawals. The source is retired, so that it acknowledges nothing that the import has missed.
+// stop and limit, and its plans' belongings. The source is retired, so that it acknowledges nothing that the import has missed.
 //
 // An import deletes nothing at either end, and every step is safe to repeat. So one that is cut short is simply run again.
 package succession
@@ -179,14 +179,14 @@ func (i Import) inherit(ctx context.Context, source *pb.Bequest, result *Result)
 		userKey = source.GetKey()
 	}
 	if result.Withdrawals = len(source.GetWithdrawals()); err == nil {
-		err = to.Inherit(ctx, &pb.InheritRequest{Withdrawals: source.GetWithdrawals(), Costs: source.GetCosts(), UserKey: userKey})
+		err = to.Inherit(ctx, &pb.InheritRequest{Withdrawals: source.GetWithdrawals(), Costs: source.GetCosts(), Belongings: source.GetBelongings(), UserKey: userKey})
 	}
 	takes, refusal := i.takesConfig(source.GetConfig(), target.GetConfig())
 	if err = errors.Join(err, refusal); err == nil && takes {
 		err = change(controls.GetConfigChange(), &pb.ChangeRequest{Kind: pb.ChangeKind_CHANGE_KIND_CONFIG, Config: source.GetConfig(), Why: "imported"})
 	}
-	if err == nil && takes { // Until its services existed, the target had room for the costs of only one.
-		err = to.Inherit(ctx, &pb.InheritRequest{Costs: source.GetCosts()})
+	if err == nil && takes { // Until its services existed, the target had room for only one, and no plan or pool to cut.
+		err = to.Inherit(ctx, &pb.InheritRequest{Costs: source.GetCosts(), Belongings: source.GetBelongings()})
 	}
 	if err != nil {
 		return err

@@ -1,0 +1,45 @@
+package server_test
+
+import (
+	"testing"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
+	"github.com/lanternfeed/ebb/transport"
+)
+
+func TestAChangeThatArrivesLateUndoesNothing(t *testing.T) {
+	t.Parallel()
+	n := pilot(t, transport.Config{})
+	cluster, ctx := dial(t, transport.Config{}, n.Addr()), within(t)
+	conn := must(transport.Config{}.GRPCClient(n.Addr()))(t)
+	defer conn.Close()
+	type change = ebbv1.ChangeRequest
+	for i, c := range []struct {
+		late, meanwhile *change
+		want            codes.Code
+	}{
+		{&change{Kind: ebbv1.ChangeKind_CHANGE_KIND_RESUME}, &change{Kind: ebbv1.ChangeKind_CHANGE_KIND_STOP}, codes.Aborted},
+		{&change{Kind: ebbv1.ChangeKind_CHANGE_KIND_STOP}, &change{Kind: ebbv1.ChangeKind_CHANGE_KIND_RESUME}, codes.OK},
+		{&change{Kind: ebbv1.ChangeKind_CHANGE_KIND_SCOPED_RESUME, Plan: "deep"}, &change{Kind: ebbv1.ChangeKind_CHANGE_KIND_SCOPED_STOP, Plan: "Deep"}, codes.Aborted},
+		{&change{Kind: ebbv1.ChangeKind_CHANGE_KIND_SCOPED_RESUME, Plan: "deep"}, &change{Kind: ebbv1.ChangeKind_CHANGE_KIND_SCOPED_STOP, Plan: "heavy"}, codes.OK},
+		{&change{Kind: ebbv1.ChangeKind_CHANGE_KIND_LIMIT, Limit: 1}, &change{Kind: ebbv1.ChangeKind_CHANGE_KIND_LIMIT}, codes.Aborted},
+		{&change{Kind: ebbv1.ChangeKind_CHANGE_KIND_LIMIT}, &change{Kind: ebbv1.ChangeKind_CHANGE_KIND_LIMIT, Limit: 1}, codes.OK},
+		{&change{Kind: ebbv1.ChangeKind_CHANGE_KIND_SCOPED_LIMIT, Zone: "a", Limit: 1}, &change{Kind: ebbv1.ChangeKind_CHANGE_KIND_SCOPED_LIMIT, Zone: "a"}, codes.Aborted},
+		{&change{Kind: ebbv1.ChangeKind_CHANGE_KIND_CONFIG, Config: []byte(testConfig)}, &change{Kind: ebbv1.ChangeKind_CHANGE_KIND_CONFIG, Config: []byte("pools: {}")}, codes.Aborted},
+		{&change{Kind: ebbv1.ChangeKind_CHANGE_KIND_ROLLBACK, Restore: 1}, &change{Kind: ebbv1.ChangeKind_CHANGE_KIND_CONFIG, Config: []byte("pools: {}")}, codes.Aborted},
+	} {
+		c.late.Id, c.meanwhile.Id = uint64(100+i), uint64(200+i)
+		first := must(cluster.Change(ctx, c.late))(t) // This leaves the request as it was sent.
+		must(cluster.Change(ctx, c.meanwhile))(t)
+		if again, err := ebbv1.NewAdminClient(conn).Change(ctx, c.late); again.GetChange().GetNumber() != first.GetChange().GetNumber() {
+			t.Errorf("%v had taken effect, and its repeat gets %v, %v", c.late, again, err)
+		}
+		c.late.Id = uint64(300 + i)
+		if _, err := ebbv1.NewAdminClient(conn).Change(ctx, c.late); status.Code(err) != c.want {
+			t.Errorf("%v after %v: %v", c.late, c.meanwhile, err)
+		}
+	}
+}
