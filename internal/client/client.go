@@ -45,6 +45,7 @@ type Client struct {
 	route   *route
 	caller  *lanewire.Caller
 	tally   tally
+	room    Room
 	escapes extra.Escapes
 	// stragglers has the plans that return without their calls.
 	stragglers extra.Stragglers

@@ -36,6 +36,12 @@ func Do[T any](ctx context.Context, c *Client, in choose.Input, arrived time.Tim
 	in.Barred = c.script.Barred != nil && c.script.Barred(ctx)
 	remote, _ := ctx.(*Remote)
 	process := remote.process()
+	if remote != nil {
+		in.Crowded = remote.Crowded
+	} else {
+		in.Crowded = c.room.Enter(now)
+		defer func() { c.room.Leave(mono.Quick()) }()
+	}
 	d := c.decide(now, &in, process)
 	place.VetTime(&d, now.Sub(start))
 	if c.script.Decided != nil {

@@ -13,6 +13,8 @@ import (
 // Process is what is known of the CPU of a process that serves requests: this one, or one that uses an agent.
 // The zero value is ready.
 type Process struct {
+	// Room is for a process that uses an agent, which enters its requests in the order that they came.
+	Room Room
 	// stalls is nil until there has been one.
 	stalls atomic.Pointer[choose.Stalls]
 	cores  cores.Account

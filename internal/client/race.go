@@ -97,7 +97,7 @@ func (r *race[T]) await(baselineDone mono.Time, baselineErr error) (choose.Reaso
 		return choose.Failed, nil
 	}
 	r.mu.Lock()
-	a, maxWait := r.attempt, r.decision.Wait(baselineDone.Sub(r.start))
+	a, maxWait, rationed := r.attempt, r.decision.Wait(baselineDone.Sub(r.start)), r.decision.NeedsRoom()
 	r.mu.Unlock()
 	hold := context.Background()
 	if maxWait > 0 {
@@ -105,8 +105,15 @@ func (r *race[T]) await(baselineDone mono.Time, baselineErr error) (choose.Reaso
 		hold, cancel = context.WithTimeout(hold, maxWait)
 		defer cancel()
 	}
+	giveUp := hold.Done()
 	for a != nil {
-		a.await(hold.Done())
+		if rationed && (a.ctx.Err() == nil || a.returned.Load() != 0) {
+			var giveBack func()
+			giveUp, giveBack = r.takeRoom(hold, a, baselineDone)
+			defer giveBack()
+			rationed = false // A second choice has the same hold.
+		}
+		a.await(giveUp)
 		r.watch(hold, a)
 		ending, err := a.end()
 		if next := r.follow(a, false); next != a {

@@ -23,6 +23,8 @@ type Remote struct {
 	Settle func(v Verdict, tail time.Duration) Reply
 	// Starved says that Do is not given all of the request's plans, since the process has no CPU for some.
 	Starved bool
+	// Crowded is what the request was told as it entered the Process's Room.
+	Crowded float64
 }
 
 // Hold says how long a reply may wait for its Verdict, and what it carries if none comes.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/client/choose"
 	"github.com/lanternfeed/ebb/internal/client/place"
+	"github.com/lanternfeed/ebb/internal/client/room"
 	"github.com/lanternfeed/ebb/internal/control/meter"
 )
 
@@ -34,6 +35,7 @@ type client struct {
 	wanted   bool    // a client that decides nothing dials nothing
 
 	requests int // unanswered
+	room     room.Room
 	serial   uint64
 	attempts []*attempt // in progress
 }
@@ -50,6 +52,10 @@ func (n *clientNode) bootClient(p *process) {
 }
 
 func (c *client) decide(in *choose.Input) choose.Decision {
+	var hold *room.Hold
+	if in.Crowded, hold = c.room.Enter(c.now); hold != nil {
+		hold.End()
+	}
 	if c.cell.off {
 		return choose.Decision{Reason: choose.Off}
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/client/choose"
 	"github.com/lanternfeed/ebb/internal/client/place"
+	"github.com/lanternfeed/ebb/internal/client/room"
 	"github.com/lanternfeed/ebb/lab/raw"
 	"github.com/lanternfeed/ebb/lab/scenario"
 	"github.com/lanternfeed/ebb/lab/trace"
@@ -34,7 +35,8 @@ type request struct {
 	fewUsed      [6]int32
 	droppedAs    choose.Reason
 	rerouted     bool
-	baselineDone mono.Time // zero until it is
+	baselineDone mono.Time  // zero until it is
+	hold         *room.Hold // nil unless the reply is held
 	over         bool
 	// place is where it is among its cell's open requests.
 	place int
@@ -129,6 +131,9 @@ func (r *request) stageEnded(ok bool) {
 		r.baselineDone = r.client.now
 	}
 	if r.attempt != nil {
+		if e := r.attempt.ending; r.baselineDone != 0 && (e == choose.Enhanced || e == choose.Dark) {
+			r.client.room.Ahead()
+		}
 		r.attempt.baselineAdvanced()
 	}
 	r.settle()
@@ -137,7 +142,11 @@ func (r *request) stageEnded(ok bool) {
 // settle replies once baseline is done and the plan, if any, has ended.
 func (r *request) settle() {
 	a, c, d := r.attempt, r.client, &r.decision
-	if r.over || r.baselineDone == 0 || a != nil && a.ending == choose.Chosen {
+	if r.over || r.baselineDone == 0 {
+		return
+	}
+	if a != nil && a.ending == choose.Chosen {
+		r.takeRoom()
 		return
 	}
 	ending, served := d.Reason, scenario.Baseline
@@ -169,6 +178,19 @@ func (r *request) settle() {
 	if d.Assignment.SampleRate > 0 {
 		d.Assignment.Delivered = ending == choose.Enhanced
 		c.outbox.expect(&r.Request, d.Assignment, c.cell.trace.Outcome(&r.Request, served))
+	}
+}
+
+// takeRoom holds the reply, or gives its plan up if the client has no room for that.
+func (r *request) takeRoom() {
+	if r.hold != nil || !r.decision.NeedsRoom() {
+		return
+	}
+	hold := &room.Hold{Start: r.start(), End: func() { r.attempt.end(r.attempt.place.Missed()) }}
+	if r.client.room.Hold(r.client.now, hold) {
+		r.hold = hold
+	} else {
+		hold.End()
 	}
 }
 
@@ -208,6 +230,10 @@ func (r *request) finish(ending choose.Reason) raw.Request {
 	c := r.client
 	c.cell.open.remove(r.place)
 	if r.over = true; r.input.Endpoint != "" {
+		if r.hold != nil {
+			c.room.Unhold(c.now, r.hold)
+		}
+		c.room.Leave(c.now)
 		c.requests--
 	}
 	row := raw.NewRequest(c.cell.fleet.Scenario, &r.Request)

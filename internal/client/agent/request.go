@@ -37,6 +37,8 @@ type request struct {
 	stated ebb.Request
 	plans  []string
 	visit  visit
+	// crowded is as in client.Remote.
+	crowded float64
 	// traceParent is the application's span, as in the W3C header of that name.
 	traceParent string
 	badField    error // why it is excluded
@@ -71,6 +73,7 @@ func (s *session) begin(id int64, in *reader) error {
 	}
 	r.visit = visit{endpoint: r.stated.Endpoint, size: (&choose.Input{Size: r.stated.Size}).Units(), start: mono.Now()}
 	s.cpu.baselineBegan(&r.visit)
+	r.crowded = s.process.Room.Enter(r.visit.start)
 	r.wanted, r.abandon = context.WithCancel(s.ctx)
 	s.requests[id], s.unstarted = r, append(s.unstarted, r)
 	return nil
@@ -91,7 +94,7 @@ func (r *request) readFeatures(in *reader) {
 
 func (r *request) serve() {
 	stack.Grow()
-	remote := &client.Remote{Process: &r.process, BaselineDone: r.baselineDone, Hold: r.announce, Settle: r.settle}
+	remote := &client.Remote{Process: &r.process, Crowded: r.crowded, BaselineDone: r.baselineDone, Hold: r.announce, Settle: r.settle}
 	plans := make(ebb.Plans[struct{}], len(r.plans))
 	if r.wanted.Err() == nil {
 		offered := r.cpu.offer(mono.Now(), &r.visit, r.plans)
@@ -166,6 +169,8 @@ func (s *session) finish(id int64, in *reader) {
 		return
 	}
 	delete(s.requests, id)
+	// The frame may have waited to share a write.
+	s.process.Room.Leave(mono.Now().Add(min(reply.Took+reply.Held-time.Since(r.stated.Start), 0)))
 	s.cpu.baselineEnded(&r.visit)
 	defer r.abandon()
 	r.mu.Lock()

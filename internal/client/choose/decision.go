@@ -44,6 +44,8 @@ type Input struct {
 	Exclude  bool
 	// Barred keeps the request from extra work, as a quiet period does. Unlike an excluded one, it counts as demand.
 	Barred bool
+	// Crowded is the chance that the request must do without a plan, because its process could not hold its reply.
+	Crowded float64
 	// Stalls are the process's own, or nil.
 	Stalls *Stalls
 	// Has reports whether the caller can run a plan. Nil means all of them.
@@ -120,6 +122,10 @@ type Decision struct {
 	// watched says that the dispatcher looks out for falls in baseline's times.
 	watched bool
 }
+
+// NeedsRoom reports whether the reply may be held only while its process has room. An endpoint that is allowed
+// a slower p99 asks for more requests in progress than baseline ever has, so that cannot be its bound.
+func (d *Decision) NeedsRoom() bool { return d.SafeCutoff > 0 }
 
 type darkPlan struct {
 	plan  *Plan

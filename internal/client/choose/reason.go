@@ -58,6 +58,8 @@ const (
 	StoreBusy
 	// Throttled: the governor holds the plan back here, because it may harm baseline.
 	Throttled
+	// Crowded: the process had no room to hold another reply.
+	Crowded
 	// Reasons is the number of reasons.
 	Reasons
 )
@@ -68,7 +70,7 @@ var reasonNames = [Reasons]string{
 	UserHoldout: "user_holdout", NoCutoff: "no_cutoff", NoPlan: "no_plan", NoCapacity: "no_capacity",
 	LowValue: "low_value", Ceiling: "ceiling", Ramping: "ramping", Holdout: "holdout", Shadow: "shadow",
 	ShardBusy: "shard_busy", NoDispatcher: "no_dispatcher", Quiet: "quiet", Starved: "starved",
-	Capped: "capped", StoreBusy: "store_busy", Throttled: "throttled",
+	Capped: "capped", StoreBusy: "store_busy", Throttled: "throttled", Crowded: "crowded",
 }
 
 // String gives the name used in metrics and status.

@@ -1,0 +1,65 @@
+package client
+
+import (
+	"context"
+	"sync"
+
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/client/room"
+)
+
+// Room is a room.Room for concurrent use. The zero value is ready.
+type Room struct {
+	mu   sync.Mutex
+	room room.Room
+}
+
+// Enter counts a request, and ends a hold if the request needs its place. It returns the chance that it must do without a plan.
+func (r *Room) Enter(now mono.Time) (crowded float64) {
+	r.mu.Lock()
+	crowded, hold := r.room.Enter(now)
+	r.mu.Unlock()
+	if hold != nil {
+		hold.End()
+	}
+	return crowded
+}
+
+// Leave notes that a request's reply left at the given time.
+func (r *Room) Leave(at mono.Time) {
+	r.with(func(r *room.Room) { r.Leave(at) })
+}
+
+func (r *Room) with(f func(*room.Room)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	f(&r.room)
+}
+
+// roomOf returns the room of the process that serves a request. remote may be nil.
+func (c *Client) roomOf(remote *Remote) *Room {
+	if remote == nil {
+		return &c.room
+	}
+	return &remote.Process.Room
+}
+
+// takeRoom is for a baseline that has just finished. It returns a channel that is closed when hold ends, or the process needs the reply to leave.
+func (r *race[T]) takeRoom(hold context.Context, a *attempt, now mono.Time) (giveUp <-chan struct{}, giveBack func()) {
+	remote, _ := r.ctx.(*Remote)
+	in := r.client.roomOf(remote)
+	if a.returned.Load() != 0 {
+		in.with((*room.Room).Ahead)
+		return hold.Done(), func() {}
+	}
+	hold, end := context.WithCancel(hold)
+	h, held := &room.Hold{Start: r.start, End: end}, false
+	if in.with(func(r *room.Room) { held = r.Hold(now, h) }); !held {
+		end()
+		return hold.Done(), end
+	}
+	return hold.Done(), func() {
+		end()
+		in.with(func(r *room.Room) { r.Unhold(mono.Now(), h) })
+	}
+}
