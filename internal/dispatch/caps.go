@@ -23,10 +23,10 @@ func (c *Cell) pay(p *part) (unpaid []*pb.Draw, allowed bool) {
 	return unpaid, allowed
 }
 
-// paid ends what pay began, once a job can draw no more.
+// paid ends what pay began, once a job can draw no more. One that its gate refused counts too, since it may have begun.
 func (c *Cell) paid(j *job) {
 	if p := j.part; len(p.draws()) > 0 {
-		c.cfg.Quota.EndCall(c.now, p.order.Order, int(p.step().Stage), p.Share, slices.Contains(p.refusers, j.host))
+		c.cfg.Quota.EndCall(c.now, p.order.Order, int(p.step().Stage), p.Share)
 	}
 }
 

@@ -30,14 +30,10 @@ func (q *calls) BeginCall(mono.Time, *pb.Order, int, float64) (allowed, leftToGa
 	return allowed, false
 }
 
-func (q *calls) EndCall(_ mono.Time, _ *pb.Order, _ int, _ float64, refused bool) {
-	if q.open--; refused {
-		q.left++
-	}
-}
+func (q *calls) EndCall(mono.Time, *pb.Order, int, float64) { q.open-- }
 
-func TestEachCallIsPaidForAtTheRelayUnlessItsGateRefusesIt(t *testing.T) {
-	r, quota := newRig(t), &calls{left: 1}
+func TestEachCallIsPaidForAtTheRelayEvenIfItsGateRefusesIt(t *testing.T) {
+	r, quota := newRig(t), &calls{left: 2}
 	r.cfg.Quota = quota
 	r.sendDrawing(1, 10)
 	r.report(&pb.FromGate{News: pb.JobNews_JOB_NEWS_REFUSED}, reserved1, reserved2)

@@ -14,7 +14,7 @@ type Quota interface {
 	End(now mono.Time, o *pb.Order)
 	// BeginCall and EndCall do the same for a call that does a share of one stage. leftToGate says that the gate must count its draws too.
 	BeginCall(now mono.Time, o *pb.Order, stage int, share float64) (allowed, leftToGate bool)
-	EndCall(now mono.Time, o *pb.Order, stage int, share float64, refused bool)
+	EndCall(now mono.Time, o *pb.Order, stage int, share float64)
 	// Report takes what a cell has seen of a store since its last report.
 	Report(*pb.StoreReport)
 }
@@ -24,7 +24,7 @@ type unlimited struct{}
 func (unlimited) Begin(mono.Time, *pb.Order) pb.Verdict                     { return pb.Verdict_VERDICT_ADMITTED }
 func (unlimited) End(mono.Time, *pb.Order)                                  {}
 func (unlimited) BeginCall(mono.Time, *pb.Order, int, float64) (bool, bool) { return true, true }
-func (unlimited) EndCall(mono.Time, *pb.Order, int, float64, bool)          {}
+func (unlimited) EndCall(mono.Time, *pb.Order, int, float64)                {}
 func (unlimited) Report(*pb.StoreReport)                                    {}
 
 // permit covers what a plan does out of every gate's sight: its draws on caps, and its reads of stores.

@@ -45,9 +45,9 @@ func (n *deskNode) BeginCall(_ mono.Time, o *pb.Order, stage int, share float64)
 	return false, false
 }
 
-func (n *deskNode) EndCall(_ mono.Time, o *pb.Order, stage int, share float64, refused bool) {
+func (n *deskNode) EndCall(_ mono.Time, o *pb.Order, stage int, share float64) {
 	if q, now := n.quota(); q != nil {
-		q.EndCall(now, o, stage, share, refused)
+		q.EndCall(now, o, stage, share)
 	}
 }
 

@@ -126,17 +126,11 @@ func (q *Quota) BeginCall(now mono.Time, o *ebbv1.Order, stage int, share float6
 	return q.take(now, o, o.Stages[stage:stage+1], share, true), q.unsliced
 }
 
-// EndCall is End for a call. One that its gate refused has drawn nothing.
-func (q *Quota) EndCall(now mono.Time, o *ebbv1.Order, stage int, share float64, refused bool) {
+// EndCall is End for a call.
+func (q *Quota) EndCall(now mono.Time, o *ebbv1.Order, stage int, share float64) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.eachDraw(o, o.Stages[stage:stage+1], share, true, func(_ string, u *capUse, d lease.Draw) {
-		if refused {
-			u.Refund(d)
-		} else {
-			u.Spend(now, d)
-		}
-	})
+	q.eachDraw(o, o.Stages[stage:stage+1], share, true, func(_ string, u *capUse, d lease.Draw) { u.Spend(now, d) })
 }
 
 // Report keeps a cell's report of a store for the next request.

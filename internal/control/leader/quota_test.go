@@ -139,7 +139,7 @@ func TestUnseenDrawsAndExtraCallsStayUnderOneCapTogether(t *testing.T) {
 				for range 2 {
 					if allowed, _ := q.BeginCall(now, o, 0, 1); allowed {
 						draw()
-						q.EndCall(now, o, 0, 1, false)
+						q.EndCall(now, o, 0, 1)
 					}
 				}
 			})
