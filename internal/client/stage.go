@@ -13,6 +13,7 @@ import (
 
 var (
 	errOtherPlan   = errors.New("ebb: the Stage was made with another context than that of the plan which called it")
+	errNoPart      = errors.New("ebb: a call inside FanOut needs its part's context, which names its shard")
 	errNoStubStage = errors.New("ebbtest: the plan called a stage, and the client was given no connection")
 )
 
@@ -36,6 +37,10 @@ func (c stageConn) Invoke(ctx context.Context, method string, in, out any, opts 
 		return c.refuse(ctx, errOtherPlan)
 	case c.scope == nil:
 		return c.refuse(ctx, errOutsidePlan)
+	case caller != nil: // A call has the shard and the share of the part that makes it, whichever part made the connection.
+		c.scope = caller
+	case c.scope.onShard:
+		return c.refuse(ctx, errNoPart)
 	}
 	return c.scope.call(ctx, func() error {
 		return c.scope.invoke(ctx, lanewire.Request{Authority: c.name, Method: method, In: in, Out: out, Options: opts})
