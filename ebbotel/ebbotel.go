@@ -6,6 +6,7 @@ package ebbotel
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"time"
 
@@ -56,7 +57,7 @@ func Trace[T any](ctx context.Context, provider trace.TracerProvider, req ebb.Re
 		span.AddEvent("ebb.plan_failed", trace.WithAttributes(attribute.String("error.message", valid(res.Err.Error()))))
 	}
 	if err != nil {
-		span.SetStatus(codes.Error, valid(err.Error()))
+		span.SetStatus(codes.Error, valid(fmt.Sprint(err))) // Unlike Error, that does not panic for a nil pointer.
 	}
 	if e.Baseline > 0 { // An agent hears of the reply only some time later.
 		span.End(trace.WithTimestamp(start.Add(e.Baseline + e.Held)))

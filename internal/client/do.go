@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/failure"
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/base/pulse"
 	"github.com/lanternfeed/ebb/internal/client/choose"
@@ -69,7 +70,7 @@ func Do[T any](ctx context.Context, c *Client, in choose.Input, arrived time.Tim
 		} else if ending == choose.Enhanced {
 			res.Value, res.Version = *extra.value, extra.attempt.versions.Name()
 		}
-		replied = mono.Quick()
+		replied, res.Err = mono.Quick(), failure.Contained(res.Err)
 		d, ending, res.Plan = extra.account(ending)
 		d.Assignment.Served = res.Version
 	}

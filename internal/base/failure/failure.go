@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -77,6 +78,20 @@ func Describe(err error) (cause Cause, text string) {
 		cause = cmp.Or(byCode[status.Code(err)], Other)
 	}
 	return cause, Clip(err.Error())
+}
+
+// Contained returns err, or a stand-in if its methods panic, as those of a nil pointer do.
+func Contained(err error) (safe error) {
+	if err == nil {
+		return nil
+	}
+	defer func() {
+		if recover() != nil {
+			safe = fmt.Errorf("%w in a method of its error, which may be a nil %T", ErrPanicked, err)
+		}
+	}()
+	_, _, _ = err.Error(), errors.Is(err, ErrPanicked), status.Code(err)
+	return err
 }
 
 // Clip returns a copy of at most MaxText bytes of text, which a protobuf string can hold.
