@@ -3,6 +3,7 @@ package extra
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 )
@@ -10,15 +11,23 @@ import (
 // closeCall is how near its own deadline an answer may go unseen, even with no other call beside it.
 const closeCall = time.Millisecond
 
+var errTimedOut = fmt.Errorf("ebb: the work went on only after its own timeout for some calls, so it may lack their answers: %w", context.DeadlineExceeded)
+
 // A Fanout notices work that may have gone on with answers unread, because a timeout of its own
 // had passed. The zero value is ready.
+//
+// It sees only the calls' contexts, and not the one under which their answers are collected. A call's context
+// may be a child of that one, and be cancelled while the parent's timeout still runs.
 type Fanout struct {
 	mu sync.Mutex
-	// open counts the calls in progress. Once it has passed one, the work has fanned out.
+	// open counts the calls in progress, since began. Once it has passed one, the work has fanned out.
 	open   int
+	began  time.Time
 	fanned bool
-	// timeout is a context with a deadline of the work's own, under which calls fanned out.
+	// timeout is the latest context with a deadline of the work's own, under which calls fanned out.
 	timeout context.Context
+	// due, unless zero, is such a deadline that counts even if the calls' contexts were cancelled first.
+	due time.Time
 }
 
 // Ended notes a call that ended well. cutoff is the deadline that the work was given, or zero.
@@ -26,9 +35,26 @@ func (f *Fanout) Ended(ctx context.Context, cutoff time.Time) {
 	own, limited := ctx.Deadline()
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.open--; limited && (cutoff.IsZero() || own.Before(cutoff)) && (f.fanned || time.Until(own) < closeCall) {
-		f.timeout = ctx
+	if f.open--; !limited || !cutoff.IsZero() && !own.Before(cutoff) {
+		return
 	}
+	left := time.Until(own)
+	if !f.fanned && left >= closeCall {
+		return
+	}
+	if (f.inherits(ctx, own) || left < max(time.Since(f.began), closeCall)) && (f.due.IsZero() || own.Before(f.due)) {
+		f.due = own
+	}
+	f.timeout = ctx
+}
+
+// inherits reports whether another call had the same deadline on another context. Both then have it from a parent.
+func (f *Fanout) inherits(ctx context.Context, deadline time.Time) bool {
+	if f.timeout == nil || f.timeout.Done() == ctx.Done() {
+		return false
+	}
+	other, _ := f.timeout.Deadline()
+	return other.Equal(deadline)
 }
 
 // MoveOn notes that the work begins so many calls, waits for baseline or returns. It fails if
@@ -36,11 +62,12 @@ func (f *Fanout) Ended(ctx context.Context, cutoff time.Time) {
 func (f *Fanout) MoveOn(calls int) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.timeout != nil && errors.Is(f.timeout.Err(), context.DeadlineExceeded) {
-		return context.DeadlineExceeded
+	now := time.Now()
+	if f.timeout != nil && errors.Is(f.timeout.Err(), context.DeadlineExceeded) || !f.due.IsZero() && !now.Before(f.due) {
+		return errTimedOut
 	}
 	if f.open == 0 {
-		f.timeout = nil
+		f.timeout, f.due, f.began = nil, time.Time{}, now
 	}
 	f.open += calls
 	f.fanned = f.fanned || f.open > 1
