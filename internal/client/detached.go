@@ -22,3 +22,19 @@ func OwnLimits(ctx context.Context) (timeout time.Time, detached bool) {
 	}
 	return own, own.After(cutoff)
 }
+
+// A read that may have been detached spends at most one in timeoutParts of its own timeout on waiting for a turn.
+const timeoutParts = 5
+
+// patience is how long a read may wait for its plan's turn at a stage's store, if that is limited by more than the cutoff.
+//
+// A read whose deadline is not the plan's may have been detached, and baseline may be waiting for it. So it waits
+// no longer than baseline can be kept waiting in the store itself.
+func (a *attempt) patience(ctx context.Context, stage int) (_ time.Duration, limited bool) {
+	cutoff, _ := a.ctx.Deadline()
+	most := a.place.Plan.Stages[stage].SlowRead / 2
+	if own, timed := ctx.Deadline(); timed {
+		return min(most, time.Until(own)/timeoutParts), !own.Equal(cutoff)
+	}
+	return most, true
+}

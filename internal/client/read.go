@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc/status"
+
 	"github.com/lanternfeed/ebb/internal/base/extra"
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/base/spelling"
@@ -39,29 +41,14 @@ func TimedRead(ctx context.Context, store string, read func() (time.Duration, er
 	case s == nil:
 		return extra.Trespass(ctx, fmt.Errorf("ebb: a gate's extra work read the store %q, which only a plan's own code may do", store), untimed)
 	case s.attempt.client.script.Stub != nil:
-		return s.trackRead(ctx, untimed, untimed)
+		return s.trackRead(ctx, func() error { return nil }, untimed, untimed)
 	}
 	a, plan := s.attempt, s.attempt.place.Plan
 	stage := slices.IndexFunc(plan.Stages, func(st choose.Stage) bool { return st.Kind == choose.Store && spelling.Same(st.Pool, store) })
 	if stage < 0 {
 		return extra.Trespass(ctx, fmt.Errorf("ebb: plan %q has no stage on a store %q in the configuration", plan.Name, store), untimed)
 	}
-	turn := make(chan struct{})
-	a.step(func(now mono.Time) {
-		switch {
-		case a.ending != choose.Chosen:
-		case a.place.MayRead(stage):
-			a.sendLocked(a.place.Enter(now, stage))
-			a.sendLocked(a.place.BeginRead(stage, func() { close(turn) }))
-		default:
-			a.endLocked(now, choose.StoreBusy)
-		}
-	})
-	a.awaitLeave(turn)
-	if err := a.over(); err != nil {
-		return extra.Trespass(ctx, err, untimed)
-	}
-	return s.trackRead(ctx, untimed, func() error {
+	return s.trackRead(ctx, func() error { return a.awaitTurn(ctx, stage) }, untimed, func() error {
 		took, err := read()
 		// A read that the plan's end cut short says nothing of the store, unless it was slow already.
 		if cutShort := err != nil && a.over() != nil; !cutShort || took > plan.Stages[stage].SlowRead {
@@ -71,10 +58,47 @@ func TimedRead(ctx context.Context, store string, read func() (time.Duration, er
 	})
 }
 
-// trackRead runs read as a call of the plan. If the plan may begin no call, it ends, and only detached work reads, through untracked.
-func (s *scope) trackRead(ctx context.Context, untracked, read func() error) error {
+// awaitTurn returns nil once the plan may read a stage's store. After an error the plan must end.
+func (a *attempt) awaitTurn(ctx context.Context, stage int) error {
+	turn, waits := make(chan struct{}), true
+	a.step(func(now mono.Time) {
+		switch {
+		case a.ending != choose.Chosen:
+		case a.place.MayRead(stage):
+			a.sendLocked(a.place.Enter(now, stage))
+			a.sendLocked(a.place.BeginRead(stage, func() {
+				waits = false
+				close(turn)
+			}))
+		default:
+			a.endLocked(now, choose.StoreBusy)
+		}
+	})
+	if patience, limited := a.patience(ctx, stage); limited {
+		defer time.AfterFunc(patience, func() {
+			a.step(func(now mono.Time) {
+				if waits {
+					a.endLocked(now, choose.StoreBusy)
+				}
+			})
+		}).Stop()
+	}
+	select {
+	case <-turn:
+	case <-a.ctx.Done():
+	case <-ctx.Done():
+		return status.FromContextError(ctx.Err()).Err()
+	}
+	return a.over()
+}
+
+// trackRead runs a read, and its wait for a turn, as one call of the plan. If the plan may not read, it ends, and only detached work reads, through untracked.
+func (s *scope) trackRead(ctx context.Context, awaitTurn, untracked, read func() error) error {
 	began := false
 	err := s.Track(ctx, func() error {
+		if err := awaitTurn(); err != nil {
+			return err
+		}
 		began = true
 		return read()
 	})
