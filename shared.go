@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 
+	"github.com/lanternfeed/ebb/internal/base/extra"
 	"github.com/lanternfeed/ebb/internal/client"
 )
 
@@ -30,7 +31,7 @@ func (s *Shared[T]) Publish(value T) {
 	}
 }
 
-// Wait returns the value once it is published, or ctx's error.
+// Wait returns the value once it is published, or ctx's error, which fails the plan.
 func (s *Shared[T]) Wait(ctx context.Context) (T, error) {
 	client.Waiting(ctx)
 	s.mu.Lock()
@@ -47,6 +48,6 @@ func (s *Shared[T]) Wait(ctx context.Context) (T, error) {
 		return s.value, nil
 	case <-ctx.Done():
 		var none T
-		return none, ctx.Err()
+		return none, extra.Interrupted(ctx)
 	}
 }

@@ -25,15 +25,15 @@ const (
 // long as baseline needs the core, and never past the end of the job. In a baseline
 // call it never waits for extra work and returns nil, so the same code can serve both.
 //
-// Its only error is ctx's. So work that was detached with context.WithoutCancel,
+// Its only error is ctx's, and fails the job even if it is ignored. So work that was detached with context.WithoutCancel,
 // which baseline may be waiting for too, runs on once its job has ended.
 func Yield(ctx context.Context) error {
 	j := jobOf(ctx)
 	if j == nil {
 		inBaseline.yield()
-		if err := ctx.Err(); err != nil {
+		if ctx.Err() != nil {
 			if mark, inPlan := extra.From(ctx); inPlan && (mark.Shared == nil || !mark.Shared.Load()) {
-				return err
+				return extra.Interrupted(ctx)
 			}
 		}
 		return nil
@@ -114,7 +114,7 @@ func (j *job) awaitCore(ctx context.Context) error {
 		}
 	}
 	j.beginSlice()
-	return ctx.Err()
+	return extra.Interrupted(ctx)
 }
 
 func (j *job) beginSlice() {

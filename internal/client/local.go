@@ -33,8 +33,8 @@ func Local(ctx context.Context, stage string, work func(context.Context) error) 
 
 // Yield is ebb.Yield.
 func Yield(ctx context.Context) error {
-	if turn, ok := ctx.Value(turnKey{}).(*cores.Turn); ok {
-		return turn.Yield(ctx)
+	if turn, ok := ctx.Value(turnKey{}).(*cores.Turn); ok && turn.Yield(ctx) != nil {
+		return extra.Interrupted(ctx)
 	}
 	return nil
 }

@@ -71,6 +71,9 @@ func (s *scope) Track(ctx context.Context, f func() error) error {
 	return s.track(ctx, ctx.Err() == nil, f)
 }
 
+// Fail implements extra.Work.
+func (s *scope) Fail(err error) { s.attempt.fail(err, 0) }
+
 // call runs a call to a Stage, or a split, which is of no use after the plan's end.
 func (s *scope) call(ctx context.Context, f func() error) error { return s.track(ctx, false, f) }
 

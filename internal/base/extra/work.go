@@ -14,6 +14,8 @@ import (
 type Work interface {
 	// Track runs a call, which has the given context, and returns its error.
 	Track(ctx context.Context, call func() error) error
+	// Fail notes an error that the work was given outside any call. It does nothing once the work has ended.
+	Fail(err error)
 }
 
 // Track runs a call for the work that ctx belongs to, if any.
@@ -27,6 +29,18 @@ func Track(ctx context.Context, call func() error) error {
 // Refuse returns err as the end of a call that was not made, which fails the work that ctx belongs to.
 func Refuse(ctx context.Context, err error) error {
 	_ = Track(ctx, func() error { return err })
+	return err
+}
+
+// Interrupted returns ctx's error, if any, for Ebb to give to the work that ctx belongs to. That fails the work, which may stop short for it.
+func Interrupted(ctx context.Context) error {
+	err := ctx.Err()
+	if err == nil {
+		return nil
+	}
+	if m, _ := From(ctx); m.Work != nil {
+		m.Work.Fail(err)
+	}
 	return err
 }
 
@@ -58,6 +72,9 @@ func (c *Calls) Track(ctx context.Context, call func() error) error {
 	c.note(-1, cmp.Or(err, ctx.Err()))
 	return err
 }
+
+// Fail implements Work.
+func (c *Calls) Fail(err error) { c.note(0, err) }
 
 func (c *Calls) note(opened int, err error) {
 	c.mu.Lock()
