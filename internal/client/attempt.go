@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"maps"
 	"sync/atomic"
 	"time"
 
@@ -124,6 +125,7 @@ func (a *attempt) hearLocked(now mono.Time, m *pb.ToClient) bool {
 	} else if n := int(m.Part); !m.Vouch && n < len(a.answers) && a.answers[n] != nil {
 		a.answers[n] <- m
 		a.answers[n] = nil
+		maps.DeleteFunc(a.withheld, func(at stepPlace, _ []byte) bool { return at.part == m.Part })
 	}
 	return true
 }
@@ -211,7 +213,7 @@ func (a *attempt) endLocked(now mono.Time, ending choose.Reason) {
 	if a.ending != choose.Chosen {
 		return
 	}
-	a.ending = ending
+	a.ending, a.withheld = ending, nil
 	a.cancel()
 	delete(a.client.route.attempts, a.place.ID)
 	if m := a.place.End(now); m != nil {
