@@ -131,7 +131,7 @@ func (d *Desk) Serve(conn *link.Conn, hello *pb.DispatchHello) error {
 		}
 		c.hear(conn, lanewire.FromClient, func(now mono.Time) {
 			if block := conn.Block(); block != nil {
-				c.loans.lend(block, client.Holder(m.Id))
+				c.loans.lend(block, client.Holder(m))
 			}
 			c.core.FromClient(now, client, m)
 		})

@@ -7,7 +7,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/wire/link"
 )
 
-// loans is the memory of the large frames that a cell's orders still use.
+// loans is the memory of the large frames that a cell's parts still use.
 type loans []loan
 
 type loan struct {
@@ -27,7 +27,7 @@ func (l *loans) holdFor(call []byte, replies [][]byte) (held []*link.Block) {
 	return held
 }
 
-// recall releases the blocks of orders that have ended.
+// recall releases the blocks of parts that have ended.
 func (l *loans) recall() {
 	*l = slices.DeleteFunc(*l, func(lent loan) bool {
 		ended := !lent.to.Holds()
