@@ -101,3 +101,7 @@ func (c *Cell) checkPermits() {
 		return p.over
 	})
 }
+
+// AwaitsPlans reports whether a plan may still be running, even one whose client has left. Until then the cell must
+// be kept, since only it can tell the Quota of that plan's end.
+func (c *Cell) AwaitsPlans() bool { return len(c.permits) > 0 }

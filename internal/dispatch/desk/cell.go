@@ -87,6 +87,12 @@ func (c *cell) brief() {
 	})
 }
 
+func (c *cell) awaitsPlans() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.core.AwaitsPlans()
+}
+
 func (c *cell) close() {
 	c.step(func(now mono.Time) {
 		c.core.SetGates(now, nil)

@@ -169,7 +169,7 @@ func (d *Desk) leave(c *cell) {
 	c.left = mono.Now()
 }
 
-// keep briefs a cell until it has long had no clients.
+// keep briefs a cell until it has long had no clients, and their plans are over.
 func (d *Desk) keep(c *cell) {
 	defer c.close()
 	for wait.Sleep(d.ctx, briefEvery) && !d.retire(c) {
@@ -180,7 +180,7 @@ func (d *Desk) keep(c *cell) {
 func (d *Desk) retire(c *cell) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	unused := c.clients == 0 && mono.Now().Sub(c.left) > linger
+	unused := c.clients == 0 && mono.Now().Sub(c.left) > linger && !c.awaitsPlans()
 	if unused {
 		delete(d.cells, c.name)
 	}
