@@ -28,7 +28,12 @@ const finishWithin = time.Second
 // A plan's answer is read whole, up to MaxBody, before RoundTrip returns. One that is larger, does not state its end, or has
 // the status 429 or 5xx fails the plan, and comes back as an error. Work that the plan has detached gets the answer all the same.
 func Store(name string, baseline *http.Transport) http.RoundTripper {
-	return storeTransport{name, baseline, baseline.Clone()}
+	forPlans := baseline.Clone()
+	// A clone offers HTTP/2 if baseline does, but either cannot speak it or does so on baseline's connections.
+	if baseline.TLSNextProto["h2"] != nil {
+		forPlans.TLSNextProto, forPlans.ForceAttemptHTTP2 = nil, true
+	}
+	return storeTransport{name, baseline, forPlans}
 }
 
 type storeTransport struct {
