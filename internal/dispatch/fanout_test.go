@@ -1,8 +1,11 @@
 package dispatch
 
 import (
+	"slices"
+	"strings"
 	"testing"
 
+	"github.com/lanternfeed/ebb/internal/control/directory"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -48,5 +51,13 @@ func TestAFanOutIsAdmittedOnAllShardsOrNone(t *testing.T) {
 		}
 		r.expectNoJobs(shardA, shardB)
 		r.expectEmpty()
+	}
+}
+
+func TestAnOrderHasRoomForTheMostShardsWithTheLongestNames(t *testing.T) {
+	for length, want := range map[int]bool{directory.MaxName: true, directory.MaxName + 1: false} {
+		if _, fits := weigh(newRig(t).fanOut(slices.Repeat([]string{strings.Repeat("s", length)}, MaxShards)...)); fits != want {
+			t.Errorf("with names of %d bytes, the order fits: %v", length, fits)
+		}
 	}
 }

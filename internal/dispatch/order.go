@@ -10,6 +10,7 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/base/served"
+	"github.com/lanternfeed/ebb/internal/control/directory"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -52,7 +53,13 @@ func weigh(m *pb.Order) (bytes int, fits bool) {
 			records += len(m.Shards)
 		}
 	}
-	return size + records*stepOverhead, size <= maxOrderSize
+	repeated := size // A job names only one of the shards.
+	for _, name := range m.Shards {
+		if len(name) <= directory.MaxName {
+			repeated -= len(name)
+		}
+	}
+	return size + records*stepOverhead, repeated <= maxOrderSize
 }
 
 func sound(m *pb.Order) bool {

@@ -9,7 +9,7 @@ import (
 )
 
 func TestAnOrderListsShardsUpToTheLimits(t *testing.T) {
-	const most, longest = lanewire.MaxShards, maxShardBytes / lanewire.MaxShards
+	const most, longest = lanewire.MaxShards, 128
 	for _, c := range []struct {
 		count, length int
 		taken         bool

@@ -7,24 +7,22 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/client/choose"
+	"github.com/lanternfeed/ebb/internal/control/directory"
 	"github.com/lanternfeed/ebb/internal/wire/lanewire"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
-// maxShardBytes is the room for the names of an order's shards.
-const maxShardBytes = 24 << 10
-
 // Check says why no dispatcher could take the order, if the caller has left something out or passed a limit.
 func (o *Order) Check() error {
-	bytes := 0
+	longest := 0
 	for _, name := range o.Shards {
-		bytes += len(name)
+		longest = max(longest, len(name))
 	}
 	switch {
 	case len(o.Shards) == 0 && o.Plan.Has(choose.AllShards):
 		return errors.New("ebb: the plan has a stage with fan_out: all, and Request.Shards is empty")
-	case len(o.Shards) > lanewire.MaxShards || bytes > maxShardBytes:
-		return fmt.Errorf("ebb: Request.Shards has %d names of %d bytes in all, and the limits are %d and %d", len(o.Shards), bytes, lanewire.MaxShards, maxShardBytes)
+	case len(o.Shards) > lanewire.MaxShards || longest > directory.MaxName:
+		return fmt.Errorf("ebb: Request.Shards has %d names of up to %d bytes, and the limits are %d and %d", len(o.Shards), longest, lanewire.MaxShards, directory.MaxName)
 	}
 	return nil
 }
