@@ -169,8 +169,8 @@ func (s *session) finish(id int64, in *reader) {
 		return
 	}
 	delete(s.requests, id)
-	// The frame may have waited to share a write.
-	s.process.Room.Leave(mono.Now().Add(min(reply.Took+reply.Held-time.Since(r.stated.Start), 0)))
+	left := mono.Now().Add(min(reply.Took+reply.Held-time.Since(r.stated.Start), 0)) // The frame may have waited to share a write.
+	s.process.Room.Leave(left)
 	s.cpu.baselineEnded(&r.visit)
 	defer r.abandon()
 	r.mu.Lock()
@@ -179,6 +179,6 @@ func (s *session) finish(id int64, in *reader) {
 		r.reply.Token = r.tokens[tokenNumber-1]
 	}
 	if r.hold.Cutoff > 0 {
-		s.process.Stalled(mono.Now(), min(reply.Held, reply.Took+reply.Held-r.hold.Cutoff))
+		s.process.Stalled(left, min(reply.Held, reply.Took+reply.Held-r.hold.Cutoff))
 	}
 }

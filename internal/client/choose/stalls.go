@@ -28,7 +28,8 @@ type stallClass struct {
 // With returns s after a stall that has just ended, and whether that is long enough to count.
 func (s Stalls) With(now mono.Time, length time.Duration) (_ Stalls, counts bool) {
 	for i := range s {
-		if length >= leastStall<<i && s[i].makesWhole(now, length) {
+		// One that overlaps the last is the same stall, as another timer saw it.
+		if length >= leastStall<<i && (s[i].shortAt == 0 || now.Add(-length) >= s[i].shortAt) && s[i].makesWhole(now, length) {
 			s[i].holdBack(now, length)
 		}
 	}

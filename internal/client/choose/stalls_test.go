@@ -16,6 +16,7 @@ func TestAProcessThatStallsHoldsItsPlansBack(t *testing.T) {
 		want   float64 // the share that is held back
 	}{
 		"one pause":                  {time.Second, []time.Duration{0}, 0},
+		"one that many timers saw":   {time.Second, []time.Duration{2 * ms, ms, 0}, 0},
 		"two, far apart":             {long, []time.Duration{2 * time.Second, 0}, 0},
 		"many that the cutoff hides": {long/2 - 1, []time.Duration{200 * ms, 100 * ms, 0}, 0},
 		"two together":               {long, []time.Duration{100 * ms, 0}, 0.75},
