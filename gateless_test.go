@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
@@ -188,4 +189,25 @@ func TestAStageFansOutToAllShardsOrNone(t *testing.T) {
 	}
 	_ = last.Close()
 	f.await("no_capacity")
+}
+
+func TestPartsThatShareAConnectionEachAskTheirOwnShard(t *testing.T) {
+	t.Parallel()
+	f := startFrontEnd(t, "pools: {index: {kind: opportunistic, sharded: true}}\nplans: {deep: {stages: [{pool: index, cost: 2ms, fan_out: all}], mode: live}}",
+		ebb.Request{Shards: []string{"a", "b"}}, func(ctx context.Context) (string, error) {
+			var once sync.Once
+			var conn grpc.ClientConnInterface
+			answers, err := ebb.FanOut(ctx, func(ctx context.Context, _ string) (string, error) {
+				once.Do(func() { conn = ebb.Stage(ctx, "index") })
+				var from wrapperspb.StringValue
+				err := conn.Invoke(ctx, "/test.Index/Search", wrapperspb.String(""), &from)
+				return from.Value, err
+			})
+			return strings.Join(answers, ""), err
+		})
+	f.startGate("index", "a")
+	f.startGate("index", "b")
+	if res := f.await("enhanced"); res.Value != "ab" {
+		t.Errorf("got %+v", res)
+	}
 }

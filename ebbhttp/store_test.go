@@ -6,9 +6,12 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/http/httptrace"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"golang.org/x/net/http2"
 
 	"github.com/lanternfeed/ebb"
 	"github.com/lanternfeed/ebb/ebbhttp"
@@ -166,5 +169,37 @@ func TestADetachedReadEndsWithItsOwnContext(t *testing.T) {
 		if took := <-got; took >= time.Second {
 			t.Errorf("%s ended the read after %v", name, took)
 		}
+	}
+}
+
+func TestPlansReadAnHTTP2StoreOnConnectionsOfTheirOwn(t *testing.T) {
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { _, _ = io.WriteString(w, r.Proto+" "+r.RemoteAddr) }))
+	server.EnableHTTP2 = true
+	server.StartTLS()
+	defer server.Close()
+	for name, configure := range map[string]func(*http.Transport){
+		"by default":  (*http.Transport).CloseIdleConnections, // Any use makes a plain transport choose its protocols.
+		"by its user": func(tr *http.Transport) { _ = http2.ConfigureTransport(tr) },
+	} {
+		baseline := &http.Transport{}
+		configure(baseline)
+		baseline.TLSClientConfig.RootCAs = server.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs
+		client := &http.Client{Transport: ebbhttp.Store("features", baseline)}
+		get := func(ctx context.Context) (string, error) {
+			r, _ := http.NewRequestWithContext(ctx, http.MethodGet, server.URL, nil)
+			resp, err := client.Do(r)
+			if err != nil {
+				return "", err
+			}
+			defer resp.Body.Close()
+			body, err := io.ReadAll(resp.Body)
+			return string(body), err
+		}
+		from, _ := get(t.Context())
+		res, err := ebb.Do(t.Context(), ebbtest.Enhanced(t, "deep", nil), ebb.Request{}, get, ebb.Plans[string]{"deep": get})
+		if err != nil || res.Label != ebb.Enhanced || !strings.HasPrefix(res.Value, "HTTP/2") || res.Value == from {
+			t.Errorf("configured %s: got %+v and %v, and baseline read from %s", name, res, err, from)
+		}
+		client.CloseIdleConnections()
 	}
 }

@@ -3,6 +3,7 @@ package ebbotel_test
 import (
 	"context"
 	"io"
+	"io/fs"
 	"strings"
 	"testing"
 
@@ -46,5 +47,18 @@ func TestASpanExplainsItsRequestAndFailsOnlyWithBaseline(t *testing.T) {
 		if (span.Status().Code == codes.Error) != (c.baseline != nil) || (len(span.Events()) == 1) != (c.plan != nil) {
 			t.Errorf("%+v has the status %v and the events %v", c, span.Status(), span.Events())
 		}
+	}
+}
+
+func TestANilPointerForAnErrorDoesNotPanic(t *testing.T) {
+	otel.SetTracerProvider(sdktrace.NewTracerProvider())
+	client := ebbtest.Enhanced(t, "heavy", nil)
+	slip := func(context.Context) (int, error) { return 1, (*fs.PathError)(nil) }
+	res, err := ebbotel.Do(t.Context(), client, ebb.Request{}, func(context.Context) (int, error) { return 0, nil }, ebb.Plans[int]{"heavy": slip})
+	if err != nil || res.Value != 0 || !strings.Contains(res.Err.Error(), "nil *fs.PathError") {
+		t.Errorf("got %+v, %v", res, err)
+	}
+	if _, err := ebbotel.Do(t.Context(), client, ebb.Request{}, slip, nil); err == nil {
+		t.Error("baseline's error was lost")
 	}
 }

@@ -130,3 +130,6 @@ func (j *job) endSlice(now mono.Time) time.Duration {
 	}
 	return 0
 }
+
+// Fail implements extra.Work.
+func (j *job) Fail(err error) { j.calls.Fail(err) }

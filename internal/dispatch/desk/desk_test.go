@@ -282,3 +282,48 @@ func TestAClientThatStatesNoLimitGetsAnErrorForAnAnswerOver4MiB(t *testing.T) {
 		t.Errorf("it got %d bytes of replies, and the verdict %v", lanewire.Size(m.Replies), m.Verdict)
 	}
 }
+
+func (f *fixture) cell() *cell {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.cells[""]
+}
+
+func TestAnAnsweredCallsMemoryIsFreeLongBeforeItsCutoff(t *testing.T) {
+	f := start(t, answering(gateID, func(j *pb.Job) []byte { return j.Call }))
+	c := f.connect()
+	f.await("the gate", f.usable.Load)
+	_ = c.call(1, make([]byte, 400<<10))
+	if m := f.receive(c, 1); len(m.Replies) != 1 {
+		t.Fatalf("the call ended as %v", m.Verdict)
+	}
+	cell := f.cell()
+	cell.step(func(mono.Time) {
+		if len(cell.loans) > 0 {
+			t.Errorf("%d frames are still kept", len(cell.loans))
+		}
+	})
+}
+
+func TestACellIsKeptUntilItsLastClientsPlansAreOver(t *testing.T) {
+	f := start(t, answering(gateID, func(*pb.Job) []byte { return nil }))
+	c := f.connect()
+	_ = c.SendProto(lanewire.FromClient, &pb.FromClient{Id: 1, Order: &pb.Order{
+		Stages: []*pb.OrderStage{{Pool: "front", Local: true}}, Size: 1, Value: 1, Awaits: true, Sent: int64(mono.Now()), Cutoff: int64(mono.Now().Add(time.Minute)),
+	}})
+	if m := f.receive(c, 1); !m.Start {
+		t.Fatalf("the client was told %v", m)
+	}
+	cell := f.cell()
+	_ = c.Close()
+	f.await("the client to leave", func() bool { return f.clients() == 0 })
+	f.mu.Lock()
+	cell.left = cell.left.Add(-2 * linger)
+	f.mu.Unlock()
+	if f.retire(cell) {
+		t.Error("the cell was closed while a plan could be running, so that plan would never end")
+	}
+	if cell.step(func(now mono.Time) { cell.core.Advance(now.Add(time.Hour)) }); !f.retire(cell) {
+		t.Error("the cell is kept after that")
+	}
+}

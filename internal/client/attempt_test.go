@@ -1,0 +1,70 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/base/extra"
+	"github.com/lanternfeed/ebb/internal/base/failure"
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/client/choose"
+	"github.com/lanternfeed/ebb/internal/client/place"
+	"github.com/lanternfeed/ebb/internal/client/script"
+	"github.com/lanternfeed/ebb/internal/wire/link"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// unanswered returns a plan that reads the store "rows", and its context. Its dispatcher says nothing.
+func unanswered(t *testing.T, slowRead time.Duration) (*attempt, context.Context) {
+	c := Start(Config{Script: script.Script{Stub: &script.Stub{Ending: choose.Enhanced}}})
+	t.Cleanup(c.Close)
+	plan := &choose.Plan{Name: "deep", Stages: []choose.Stage{{Pool: "rows", Kind: choose.Store, SlowRead: slowRead}}}
+	a := c.newAttempt(t.Context(), place.Order{Plan: plan, Cutoff: mono.Now().Add(20 * time.Second)}, false, nil)
+	c.script.Stub, a.place.Line = nil, &place.Line{Link: &line{out: link.NewQueue(), grantsCalls: true}}
+	a.place.Ask(mono.Now())
+	return a, extra.With(a.ctx, extra.Mark{Work: &scope{attempt: a, share: 1}, Tether: &a.tether})
+}
+
+func TestAPlanThatReturnsWhileAReadAwaitsItsTurnIsNotServed(t *testing.T) {
+	a, ctx := unanswered(t, time.Millisecond)
+	go func() { _ = Read(ctx, "rows", func() error { return nil }) }()
+	for counted := false; !counted && ctx.Err() == nil; runtime.Gosched() {
+		a.step(func(mono.Time) { counted = a.unfinished > 0 })
+	}
+	a.succeed()
+	if ending, err := a.end(); !errors.Is(err, failure.ErrUnfinished) {
+		t.Errorf("the plan ended as %v, with %v", ending, err)
+	}
+}
+
+func TestADetachedReadIsMadeThoughItsTurnNeverComes(t *testing.T) {
+	for _, c := range []struct{ timeout, slowRead time.Duration }{{0, time.Millisecond}, {time.Hour, time.Millisecond}, {5 * time.Second, time.Hour}} {
+		a, ctx := unanswered(t, c.slowRead)
+		if ctx = context.WithoutCancel(ctx); c.timeout > 0 {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, c.timeout)
+			defer cancel()
+		}
+		made := false
+		err := Read(ctx, "rows", func() error { made = true; return ctx.Err() })
+		if ending, _ := a.end(); err != nil || !made || ending != choose.StoreBusy {
+			t.Errorf("%+v: the read was made: %v, and gave %v; the plan ended as %v", c, made, err, ending)
+		}
+	}
+}
+
+func TestALargeCallIsKeptOnlyUntilItsAnswerOrItsPlansEnd(t *testing.T) {
+	a, ctx := unanswered(t, 0)
+	for range 2 {
+		a.call(scopeOf(ctx), []*pb.Step{{Call: make([]byte, place.DirectFrom)}})
+	}
+	if a.step(func(now mono.Time) { a.hearLocked(now, &pb.ToClient{Part: 1}) }); len(a.withheld) != 1 || a.withheld[stepPlace{}] == nil {
+		t.Errorf("with the second of two calls answered, %d are kept", len(a.withheld))
+	}
+	if _, _ = a.end(); len(a.withheld) > 0 {
+		t.Errorf("%d are kept after the plan's end", len(a.withheld))
+	}
+}

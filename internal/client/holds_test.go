@@ -1,0 +1,42 @@
+package client
+
+import (
+	"context"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/client/choose"
+	"github.com/lanternfeed/ebb/internal/client/script"
+)
+
+// holding returns a client that gives every request the plan "first", under a safe cutoff.
+func holding(t *testing.T, cutoff time.Duration) *Client {
+	c := Start(Config{Script: script.Script{Stub: &script.Stub{Ending: choose.Enhanced}, Decide: func(in *choose.Input) choose.Decision {
+		if !in.Has("first") {
+			return choose.Decision{Reason: choose.NoPlan, SafeCutoff: cutoff}
+		}
+		return choose.Decision{Plan: &choose.Plan{Name: "first"}, Reason: choose.Chosen, Cutoff: cutoff, SafeCutoff: cutoff}
+	}}})
+	t.Cleanup(c.Close)
+	return c
+}
+
+func endless(ctx context.Context) (string, error) {
+	<-ctx.Done()
+	return "", ctx.Err()
+}
+
+func TestAnArrivalPastBaselinesOwnPeakEndsAHold(t *testing.T) {
+	const cutoff = 20 * time.Second
+	c, began, start, held := holding(t, cutoff), make(chan struct{}), time.Now(), make(chan Result[string], 1)
+	go func() {
+		held <- run(context.Background(), c, time.Time{}, func(ctx context.Context) (string, error) { close(began); return endless(ctx) }, nil)
+	}()
+	for <-began; len(held) == 0; runtime.Gosched() {
+		run(context.Background(), c, time.Time{}, nil, nil)
+	}
+	if res := <-held; res.Ending != choose.Late || res.Value != "base" || time.Since(start) > cutoff/2 {
+		t.Errorf("got %+v after %v", res, time.Since(start))
+	}
+}

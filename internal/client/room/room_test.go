@@ -1,0 +1,35 @@
+package room_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/client/room"
+	"github.com/lanternfeed/ebb/internal/client/room/roomtest"
+)
+
+func newRoom() roomtest.Rule { return new(room.Room) }
+
+func TestHoldsNeitherShedNorQueueRequests(t *testing.T) {
+	const plan = 50 * time.Millisecond
+	for name, c := range map[string]struct {
+		roomtest.Service
+		leastEnhanced float64
+	}{
+		"no limit":                  {roomtest.Service{PerSecond: 20, Processes: 1, Places: 1000, Plan: plan}, 0.9},
+		"a limit that sheds":        {roomtest.Service{PerSecond: 400, Processes: 1, Places: 24, Sheds: true, Plan: plan}, 0.5},
+		"one that baseline reaches": {roomtest.Service{PerSecond: 130, Processes: 1, Places: 8, Sheds: true, Plan: plan}, 0.3},
+		"half-busy threads":         {roomtest.Service{PerSecond: 80, Processes: 1, Places: 4, Plan: plan}, 0.2},
+		"half-busy single workers":  {roomtest.Service{PerSecond: 80, Processes: 4, Places: 1, Plan: plan}, 0.05},
+		"nearly full workers":       {roomtest.Service{PerSecond: 270, Processes: 8, Places: 1, Plan: plan}, 0.01},
+		"plans that need no hold":   {roomtest.Service{PerSecond: 270, Processes: 8, Places: 1, Plan: time.Millisecond}, 0.99},
+	} {
+		alone := c.Service
+		alone.Plan = 0
+		with, without := c.Run(1, newRoom), alone.Run(1, newRoom)
+		t.Logf("%s: %+v, and %+v with no plan", name, with, without)
+		if with.P99 > without.P99*11/10 || with.Refused > 1.05*without.Refused || with.Enhanced < c.leastEnhanced {
+			t.Errorf("%s: baseline was harmed, or too few plans were served", name)
+		}
+	}
+}

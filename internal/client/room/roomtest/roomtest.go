@@ -1,0 +1,152 @@
+// Package roomtest runs a rule for holds in a service on virtual time, behind a limit that the rule cannot see.
+package roomtest
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/client/room"
+)
+
+// Rule has the methods of a room.Room.
+type Rule interface {
+	Enter(mono.Time) (crowded float64, end *room.Hold)
+	Leave(mono.Time)
+	Ahead()
+	Hold(mono.Time, *room.Hold) bool
+	Unhold(mono.Time, *room.Hold)
+}
+
+// Service gets requests at random. Its baselines have a median of 20 ms and a p99 of 80 ms.
+type Service struct {
+	PerSecond float64
+	// Each of its Processes takes Places requests at once. More queue, or are refused if it Sheds.
+	Processes, Places int
+	Sheds             bool
+	Plan              time.Duration
+}
+
+// Outcome is what a service's callers saw. Its shares are of all requests.
+type Outcome struct {
+	P99                       time.Duration
+	Refused, Enhanced, Wasted float64
+}
+
+const requests = 50000
+
+type event struct {
+	at mono.Time
+	do func()
+}
+
+type process struct {
+	Rule
+	open int
+}
+
+type request struct {
+	arrived  mono.Time
+	baseline time.Duration
+	luck     float64
+}
+
+type run struct {
+	Service
+	Outcome
+	now       mono.Time
+	events    []event
+	processes []*process
+	queue     []request
+	times     []time.Duration
+}
+
+// Run gives each process a new rule. A seed always brings the same requests.
+func (s Service) Run(seed uint64, newRule func() Rule) Outcome {
+	r, random := &run{Service: s}, rand.New(rand.NewPCG(seed, 0))
+	for range s.Processes {
+		r.processes = append(r.processes, &process{Rule: newRule()})
+	}
+	var next mono.Time
+	for range requests {
+		next = next.Add(time.Duration(random.ExpFloat64() / s.PerSecond * 1e9))
+		r.advance(next)
+		r.queue = append(r.queue, request{next, time.Duration(20e6 * math.Exp(0.6*random.NormFloat64())), random.Float64()})
+		if r.accept(); s.Sheds && len(r.queue) > 0 {
+			r.queue, r.Refused = nil, r.Refused+1.0/requests
+		}
+	}
+	r.advance(math.MaxInt64)
+	slices.Sort(r.times)
+	r.P99 = r.times[len(r.times)*99/100]
+	return r.Outcome
+}
+
+func (r *run) advance(to mono.Time) {
+	for len(r.events) > 0 && r.events[0].at <= to {
+		e := r.events[0]
+		r.now, r.events = e.at, r.events[1:]
+		e.do()
+	}
+	r.now = to
+}
+
+func (r *run) after(d time.Duration, do func()) {
+	at := r.now.Add(d)
+	r.events = slices.Insert(r.events, sort.Search(len(r.events), func(i int) bool { return r.events[i].at > at }), event{at, do})
+}
+
+// accept gives the first request in the queue to a process with a free place. The processes take turns.
+func (r *run) accept() {
+	if i := slices.IndexFunc(r.processes, func(p *process) bool { return p.open < r.Places }); i >= 0 && len(r.queue) > 0 {
+		p, q := r.processes[i], r.queue[0]
+		r.processes, r.queue = append(slices.Delete(r.processes, i, i+1), p), r.queue[1:]
+		r.serve(p, q)
+	}
+}
+
+func (r *run) serve(p *process, q request) {
+	p.open++
+	crowded, ended := p.Enter(r.now)
+	if ended != nil {
+		r.after(200*time.Microsecond, ended.End) // A reply takes a moment to leave.
+	}
+	reply := func() {
+		p.open--
+		p.Leave(r.now)
+		r.times = append(r.times, r.now.Sub(q.arrived))
+		r.accept()
+	}
+	r.after(q.baseline, func() {
+		switch {
+		case q.luck < crowded:
+			reply()
+		case r.Plan <= q.baseline:
+			p.Ahead()
+			r.Enhanced += 1.0 / requests
+			reply()
+		default:
+			r.hold(p, q, reply)
+		}
+	})
+}
+
+func (r *run) hold(p *process, q request, reply func()) {
+	h, over := &room.Hold{Start: r.now.Add(-q.baseline)}, false
+	end := func(as *float64) {
+		if !over {
+			over, *as = true, *as+1.0/requests
+			p.Unhold(r.now, h)
+			reply()
+		}
+	}
+	if h.End = func() { end(&r.Wasted) }; p.Hold(r.now, h) {
+		r.after(r.Plan-q.baseline, func() { end(&r.Enhanced) })
+		return
+	}
+	r.Wasted += 1.0 / requests
+	reply()
+}
