@@ -3,6 +3,7 @@ package dispatch
 import (
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/ops/config"
 	"github.com/lanternfeed/ebb/internal/wire/lanewire"
 )
 
@@ -15,7 +16,7 @@ const (
 	// MaxShards is how many shards an order may fan out to.
 	MaxShards = lanewire.MaxShards
 
-	maxStores                     = 256
+	maxStores                     = config.MaxListed
 	maxStages, maxDraws, maxPlans = 16, 8, 1024
 	maxOrderSize, maxBesideCalls  = 32 << 10, 16 << 10
 	maxClientPlans                = 32

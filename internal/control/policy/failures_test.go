@@ -163,7 +163,7 @@ func TestSteadyFailuresBringNoTrialWhenHealthyTrafficFalls(t *testing.T) {
 	w := growing(t)
 	requests := 0
 	w.fails = func() bool { requests++; return requests%int(w.rate/4) == 0 }
-	w.route = func(in *choose.Input) { in.Exclude = true } // The usual share is learned without plans.
+	w.route = func(in *choose.Input) { in.Has = func(string) bool { return false } } // The usual share is learned without plans.
 	w.run(10 * second)
 	w.route = nil
 	w.run(10 * second)

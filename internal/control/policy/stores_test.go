@@ -39,7 +39,7 @@ func TestAStoreIsHeldToTheQuickestEndpointThatReadsIt(t *testing.T) {
 	p99 := 60 * time.Millisecond
 	w.route = func(in *choose.Input) {
 		if p99 = 60 * time.Millisecond; w.random.IntN(2) == 0 {
-			in.Endpoint, in.Exclude, p99 = "suggest", true, 15*time.Millisecond
+			in.Endpoint, in.Has, p99 = "suggest", func(string) bool { return false }, 15*time.Millisecond
 		}
 	}
 	w.usual = func() time.Duration { return w.lognormal(p99) }
