@@ -9,7 +9,6 @@ import (
 
 	"github.com/lanternfeed/ebb"
 	"github.com/lanternfeed/ebb/internal/client/agent"
-	"github.com/lanternfeed/ebb/transport"
 )
 
 type agentCmd struct {
@@ -26,10 +25,7 @@ func (c *agentCmd) Run(ctx context.Context, out *console) error {
 		return badInput(fmt.Errorf("--listen: %w", err))
 	}
 	defer l.Close()
-	traces, stopTraces, err := startTraces(ctx)
-	if err != nil {
-		return badInput(err)
-	}
+	traces, stopTraces := startTraces(ctx)
 	defer stopTraces()
 	s := sidecar{securityFlags: c.securityFlags, relays: c.Relays, http: c.HTTP, drainFor: c.Drain, callers: "applications", listener: l}
 	return s.run(ctx, out, func(client *ebb.Client) sidecarService {
@@ -37,13 +33,12 @@ func (c *agentCmd) Run(ctx context.Context, out *console) error {
 		a.Traces = traces
 		return sidecarService{drain: a.Drain, serve: func(ctx context.Context) error {
 			defer a.Close()
-			apps, appListener := a.Server(l)
-			return serveHTTP(ctx, apps, appListener)
+			return serveHTTP(ctx, a.Server(l), l)
 		}}
 	})
 }
 
-func (c *agentCmd) listen() (net.Listener, error) {
+func (c *agentCmd) listen() (*agent.Port, error) {
 	addr, err := net.ResolveTCPAddr("tcp", c.Listen)
 	if err != nil {
 		return nil, err
@@ -51,5 +46,5 @@ func (c *agentCmd) listen() (net.Listener, error) {
 	if !addr.IP.IsLoopback() {
 		return nil, fmt.Errorf("%s is not a loopback address: run an agent beside each service, in its pod or on its machine", c.Listen)
 	}
-	return transport.Config{}.ListenRaw(addr.String())
+	return agent.Listen(addr.String())
 }

@@ -56,3 +56,27 @@ with ebb.Client() as client:
 		}
 	}
 }
+
+// The variables make it log a warning before it is ready.
+func TestTheAgentOutlivesItsLogsReaderAndBadVariablesOfOpenTelemetry(t *testing.T) {
+	t.Parallel()
+	reader, log, err := os.Pipe()
+	must(0, err)
+	reader.Close()
+	defer log.Close()
+	for _, setting := range []string{"OTEL_EXPORTER_OTLP_PROTOCOL=grpc", "OTEL_RESOURCE_ATTRIBUTES=team=feed,"} {
+		web := freeAddr()
+		cmd := exec.Command(must(os.Executable()), "agent", "--relay", freeAddr(), "--listen", freeAddr(), "--http", web)
+		cmd.Stderr = log
+		agent := spawnCmd(t, []string{asEbb + "=1", "OTEL_EXPORTER_OTLP_ENDPOINT=http://" + freeAddr(), setting}, cmd)
+		eventually(t, "the agent to be ready", func() bool {
+			select {
+			case <-agent.ended:
+				t.Fatalf("with %s it ended with %v", setting, cmd.ProcessState)
+			default:
+			}
+			status, _ := fetch(http.DefaultClient, http.MethodGet, "http://"+web+"/readyz", nil)
+			return status == http.StatusOK
+		})
+	}
+}

@@ -3,9 +3,9 @@ package main
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"log/slog"
 	"os"
+	"strings"
 	"time"
 
 	"go.opentelemetry.io/otel/attribute"
@@ -19,25 +19,26 @@ import (
 const lastSpansWithin = 2 * time.Second
 
 // startTraces follows OpenTelemetry's usual variables. The provider is nil unless they name a collector.
-func startTraces(ctx context.Context) (_ trace.TracerProvider, stop func(), _ error) {
+// A pod's variables are often meant for its application, so none of them stops the agent.
+func startTraces(ctx context.Context) (_ trace.TracerProvider, stop func()) {
 	setting := func(name string) string {
 		return cmp.Or(os.Getenv("OTEL_EXPORTER_OTLP_TRACES_"+name), os.Getenv("OTEL_EXPORTER_OTLP_"+name))
 	}
-	if setting("ENDPOINT") == "" || os.Getenv("OTEL_TRACES_EXPORTER") == "none" {
-		return nil, func() {}, nil
+	if setting("ENDPOINT") == "" || os.Getenv("OTEL_TRACES_EXPORTER") == "none" || strings.EqualFold(os.Getenv("OTEL_SDK_DISABLED"), "true") {
+		return nil, func() {}
 	}
-	// A pod's variables are often meant for its application, so this does not stop the agent.
 	if setting("PROTOCOL") == "grpc" {
 		slog.Warn("no spans are sent, since the agent speaks OTLP only over HTTP: set OTEL_EXPORTER_OTLP_PROTOCOL to http/protobuf, with that port of the collector")
-		return nil, func() {}, nil
+		return nil, func() {}
 	}
 	exporter, err := otlptracehttp.New(ctx)
 	if err != nil {
-		return nil, nil, fmt.Errorf("OTEL_EXPORTER_OTLP_ENDPOINT: %w", err)
+		slog.Warn("no spans are sent, since OTEL_EXPORTER_OTLP_ENDPOINT cannot be used", "error", err)
+		return nil, func() {}
 	}
 	self, err := resource.New(ctx, resource.WithAttributes(attribute.String("service.name", "ebb-agent")), resource.WithFromEnv())
 	if err != nil {
-		return nil, nil, fmt.Errorf("OTEL_RESOURCE_ATTRIBUTES: %w", err)
+		slog.Warn("a part of OTEL_RESOURCE_ATTRIBUTES is left out", "error", err)
 	}
 	provider := sdktrace.NewTracerProvider(sdktrace.WithBatcher(exporter), sdktrace.WithResource(self))
 	return provider, func() {
@@ -46,5 +47,5 @@ func startTraces(ctx context.Context) (_ trace.TracerProvider, stop func(), _ er
 		if err := provider.Shutdown(limit); err != nil {
 			slog.Warn("the last spans were not sent", "error", err)
 		}
-	}, nil
+	}
 }

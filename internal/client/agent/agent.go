@@ -16,8 +16,8 @@ import (
 	"go.opentelemetry.io/otel/trace"
 
 	"github.com/lanternfeed/ebb"
-	"github.com/lanternfeed/ebb/internal/base/rebinding"
 	"github.com/lanternfeed/ebb/internal/base/wait"
+	"github.com/lanternfeed/ebb/transport"
 )
 
 // protocol is what a connection is upgraded to.
@@ -30,11 +30,10 @@ type Agent struct {
 	// Traces, if set before the Agent serves, gets a span for each request.
 	Traces trace.TracerProvider
 
-	client  *ebb.Client
-	log     *slog.Logger
-	handler http.Handler
-	ctx     context.Context
-	cancel  context.CancelFunc
+	client *ebb.Client
+	log    *slog.Logger
+	ctx    context.Context
+	cancel context.CancelFunc
 
 	busy     atomic.Int64 // counts sessions, and batches of outcomes that are under way
 	scopes   sync.Map     // of *scope, by id
@@ -46,20 +45,7 @@ type Agent struct {
 func New(client *ebb.Client, log *slog.Logger) *Agent {
 	a := &Agent{client: client, log: log}
 	a.ctx, a.cancel = context.WithCancel(context.Background())
-	mux := http.NewServeMux()
-	mux.HandleFunc("GET /v1/session", a.serveSession)
-	mux.HandleFunc(callsPath+"{scope}/{stage}/", a.serveCall)
-	mux.Handle("/v1/outcomes", a.outcomeHandler(client.RecordNamed))
-	a.handler = http.NewCrossOriginProtection().Handler(mux)
 	return a
-}
-
-func (a *Agent) serveHTTP(w http.ResponseWriter, r *http.Request) {
-	if rebinding.Possible(r.Host) {
-		http.Error(w, "the Host must be localhost or an address", http.StatusForbidden)
-		return
-	}
-	a.handler.ServeHTTP(w, r)
 }
 
 // Drain stops extra work, and returns when every process has ended its session and the ledger has their outcomes, or ctx ends.
@@ -84,12 +70,14 @@ func (a *Agent) serveSession(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer conn.Close()
+	app := conn.(*appConn)
+	transport.Keep(app.Conn)
 	a.busy.Add(1)
 	defer a.busy.Add(-1)
 	if _, err := io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+protocol+"\r\n\r\n"); err != nil {
 		return
 	}
-	if err := newSession(a, conn.(*appConn).TCPConn).run(); err != nil {
+	if err := newSession(a, app.socket).run(); err != nil {
 		a.log.Warn("an application broke the agent's protocol, and was disconnected", "from", r.RemoteAddr, "error", err)
 	}
 }

@@ -63,8 +63,8 @@ func (echo) Invoke(ctx context.Context, method string, in, out any, _ ...grpc.Ca
 
 func start(t testing.TB, sdk *ebb.Client) *httptest.Server {
 	a := New(sdk, slog.Default())
-	server := httptest.NewUnstartedServer(nil)
-	server.Config, server.Listener = a.Server(server.Listener)
+	port := must(Listen("127.0.0.1:0"))
+	server := &httptest.Server{Config: a.Server(port), Listener: port}
 	server.Start()
 	t.Cleanup(func() { a.Close(); server.Close() })
 	return server

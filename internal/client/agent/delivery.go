@@ -4,11 +4,9 @@ import (
 	"context"
 	"errors"
 	"net"
-	"net/http"
 	"sync"
 	"sync/atomic"
 	"syscall"
-	"time"
 )
 
 // A plan's HTTP client is not Ebb's, and may give up a call whose answer is on its way. TCP shows that:
@@ -17,9 +15,10 @@ var errNotTaken = errors.New("ebb: the plan hung up on an HTTP call without read
 
 // delivery is a plan's HTTP call, which counts only if the application has taken its answer.
 type delivery struct {
-	conn     *appConn
-	answered atomic.Bool
-	written  chan struct{}
+	conn       *appConn
+	answered   atomic.Bool
+	redirected atomic.Bool // The plan owes one more call.
+	written    chan struct{}
 }
 
 // taken is for an answered call of a plan that has returned.
@@ -33,29 +32,10 @@ func (d *delivery) taken(ctx context.Context) bool {
 	}
 }
 
-type connKey struct{}
-
-// Server returns the server for a listener on loopback, and the listener that it must serve.
-func (a *Agent) Server(l net.Listener) (*http.Server, net.Listener) {
-	return &http.Server{
-		Handler: http.HandlerFunc(a.serveHTTP), ReadHeaderTimeout: time.Minute,
-		ConnContext: func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
-	}, appListener{l}
-}
-
-type appListener struct{ net.Listener }
-
-func (l appListener) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	return &appConn{TCPConn: conn.(*net.TCPConn)}, nil
-}
-
 // appConn is a connection that knows whether it was reset, even after it is closed.
 type appConn struct {
-	*net.TCPConn
+	net.Conn
+	socket *net.TCPConn
 	latest atomic.Pointer[delivery]
 
 	mu    sync.Mutex
@@ -65,7 +45,7 @@ type appConn struct {
 func (c *appConn) wasReset() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if raw, err := c.SyscallConn(); err == nil {
+	if raw, err := c.socket.SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) { c.reset = !hasPeer(syscall.Getpeername, fd) }) // It fails after Close.
 	}
 	return c.reset
@@ -79,5 +59,8 @@ func hasPeer[S ~int | ~uintptr](getpeername func(S) (syscall.Sockaddr, error), f
 
 func (c *appConn) Close() error {
 	c.wasReset()
-	return c.TCPConn.Close()
+	return c.Conn.Close()
 }
+
+// CloseWrite lets net/http deliver its refusal of a request that it has not read.
+func (c *appConn) CloseWrite() error { return c.socket.CloseWrite() }

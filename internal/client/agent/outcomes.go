@@ -3,10 +3,12 @@ package agent
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/lanternfeed/ebb/internal/control/peer"
@@ -14,18 +16,18 @@ import (
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
-// recorder takes batches of outcomes to the ledger through the client's relay. It cannot tell a duplicate from a first record.
+// recorder takes batches of outcomes to the ledger through the client's relay. It knows a duplicate only within a batch.
 //
-// A batch is the sender's to repeat for as long as that waits for the answer. If it hangs up first, the batch
-// is the agent's, which tries until it ends. So a process can exit without waiting for the ledger.
+// A batch is its sender's to repeat until it is answered. The agent keeps none.
 type recorder struct {
 	*Agent
 	record  func(ctx context.Context, token, name string, outcome float64) error
+	room    *semaphore.Weighted // for the records that the client lets wait at once; batches take it in turn
 	logging rate.Sometimes
 }
 
 func (a *Agent) outcomeHandler(record func(context.Context, string, string, float64) error) http.HandlerFunc {
-	handler := ledgerclient.OutcomeHandler(&recorder{Agent: a, record: record, logging: rate.Sometimes{Interval: time.Second}})
+	handler := ledgerclient.OutcomeHandler(&recorder{Agent: a, record: record, room: semaphore.NewWeighted(peer.MaxPending), logging: rate.Sometimes{Interval: time.Second}})
 	return func(w http.ResponseWriter, r *http.Request) {
 		a.busy.Add(1)
 		defer a.busy.Add(-1)
@@ -33,47 +35,60 @@ func (a *Agent) outcomeHandler(record func(context.Context, string, string, floa
 	}
 }
 
+// Append gives a batch all of its time even if the sender hangs up, as one that exits does. Its spool may end with its container.
 func (r *recorder) Append(sender context.Context, entries []*pb.LedgerEntry) ([]pb.EntryStatus, error) {
-	ctx, cancel := context.WithCancel(peer.ReturnForeign(r.ctx))
-	var statuses []pb.EntryStatus
-	var err error
-	done := make(chan struct{})
-	r.busy.Add(1)
-	go func() {
-		defer r.busy.Add(-1)
-		defer close(done)
-		defer cancel()
-		if statuses, err = r.recordAll(ctx, entries); err != nil {
-			r.logging.Do(func() {
-				r.log.Error("the ledger has not taken a batch of outcomes", "outcomes", len(entries), "error", err)
-			})
-		}
-	}()
-	select {
-	case <-done:
-	case <-sender.Done():
-		if errors.Is(sender.Err(), context.Canceled) {
-			return nil, sender.Err()
-		}
-		cancel()
-		<-done
+	deadline, _ := sender.Deadline()
+	ctx, cancel := context.WithDeadline(peer.ReturnForeign(r.ctx), deadline)
+	defer cancel()
+	statuses, err := r.recordAll(ctx, entries)
+	if err != nil {
+		r.logging.Do(func() {
+			r.log.Error("the ledger has not taken a batch of outcomes", "outcomes", len(entries), "error", err)
+		})
 	}
 	return statuses, err
 }
 
 func (r *recorder) recordAll(ctx context.Context, entries []*pb.LedgerEntry) ([]pb.EntryStatus, error) {
+	type outcome struct{ token, name string }
+	places := make(map[outcome][]int, len(entries))
+	for i, e := range entries {
+		name, _ := ledgerclient.OutcomeOf(e)
+		key := outcome{e.GetToken(), name}
+		places[key] = append(places[key], i)
+	}
+	if err := r.room.Acquire(ctx, int64(len(places))); err != nil {
+		return nil, fmt.Errorf("earlier batches still await the ledger: %w", err)
+	}
 	statuses := make([]pb.EntryStatus, len(entries))
 	var records errgroup.Group
-	for i, e := range entries {
-		records.Go(func() (err error) {
-			if statuses[i] = pb.EntryStatus_ENTRY_STATUS_MALFORMED; e.GetToken() != "" {
-				name, outcome := ledgerclient.OutcomeOf(e)
-				statuses[i], err = statusOf(r.record(ctx, e.GetToken(), name, outcome))
-			}
-			return err
+	for _, same := range places {
+		records.Go(func() error {
+			defer r.room.Release(1)
+			return r.recordFirst(ctx, entries, same, statuses)
 		})
 	}
 	return statuses, records.Wait()
+}
+
+// recordFirst sets the statuses of the entries at some places, which are values of one outcome. The first that the ledger takes stands.
+func (r *recorder) recordFirst(ctx context.Context, entries []*pb.LedgerEntry, places []int, statuses []pb.EntryStatus) (err error) {
+	var status pb.EntryStatus
+	for n, i := range places {
+		switch e := entries[i]; {
+		case e.GetToken() == "":
+			status = pb.EntryStatus_ENTRY_STATUS_MALFORMED
+		case n == 0 || status == pb.EntryStatus_ENTRY_STATUS_BAD_OUTCOME:
+			name, value := ledgerclient.OutcomeOf(e)
+			if status, err = statusOf(r.record(ctx, e.GetToken(), name, value)); err != nil {
+				return err
+			}
+		case status == pb.EntryStatus_ENTRY_STATUS_RECORDED:
+			status = pb.EntryStatus_ENTRY_STATUS_DUPLICATE
+		}
+		statuses[i] = status
+	}
+	return nil
 }
 
 // statusOf undoes ledgerclient.Refusal. Any other error is one after which the batch should be sent again.

@@ -30,7 +30,8 @@ const (
 var (
 	errPlanOver = errors.New("ebb: the plan has ended")
 	// A call that the client has not counted could stand in for one that was never sent.
-	errUncounted = errors.New("ebb: the plan made several HTTP calls with the URL that was given for one")
+	errUncounted   = errors.New("ebb: the plan made several HTTP calls with the URL that was given for one")
+	errNotFollowed = errors.New("ebb: the model redirected an HTTP call, and the plan did not follow: call the final path")
 )
 
 // scope is a plan, or a part of one, whose code the application runs.
@@ -119,16 +120,35 @@ func (s *session) returned(id int64, in *reader) {
 	sc.mu.Lock()
 	deliveries := sc.deliveries
 	sc.mu.Unlock()
-	unanswered := int64(len(deliveries)) < httpCalls || slices.ContainsFunc(deliveries, func(d *delivery) bool { return !d.answered.Load() })
-	if err == nil && (unfinished != 0 || sc.works > 0 || unanswered) {
+	if err == nil && (unfinished != 0 || sc.works > 0) {
 		err = failure.ErrUnfinished
-	} else if err == nil && int64(len(deliveries)) > httpCalls {
-		err = errUncounted
 	}
+	err = cmp.Or(err, checkDeliveries(deliveries, httpCalls))
 	select {
 	case sc.returned <- ending{err, late, slices.Clone(sc.splits), deliveries}:
 	default:
 	}
+}
+
+// checkDeliveries returns nil if each call that a plan began was answered, through all of its redirects.
+func checkDeliveries(deliveries []*delivery, begun int64) error {
+	var final int64
+	for _, d := range deliveries {
+		if !d.answered.Load() {
+			return failure.ErrUnfinished
+		} else if !d.redirected.Load() {
+			final++
+		}
+	}
+	switch {
+	case final == begun:
+		return nil
+	case final > begun:
+		return errUncounted
+	case final < int64(len(deliveries)):
+		return errNotFollowed
+	}
+	return failure.ErrUnfinished
 }
 
 func (s *session) spent(id int64, in *reader) {

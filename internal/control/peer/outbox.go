@@ -50,10 +50,15 @@ func (c *Client) RecordNamed(ctx context.Context, tok, name string, outcome floa
 	if err == nil {
 		err = c.outbox.record(ctx, ledgerclient.Entry(tok, name, outcome))
 	}
-	if err != nil {
+	if err != nil && !isRepeated(ctx, err) {
 		c.outbox.drop()
 	}
 	return err
+}
+
+// isRepeated reports whether the sender behind a ReturnForeign call still has the outcome, and will send it again.
+func isRepeated(ctx context.Context, err error) bool {
+	return ctx.Value(returnForeignKey{}) != nil && (errors.Is(err, ctx.Err()) || ledgerclient.MayPass(err))
 }
 
 type returnForeignKey struct{}
