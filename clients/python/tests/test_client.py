@@ -1,6 +1,7 @@
 import asyncio
 import contextlib
 import contextvars
+import enum
 import multiprocessing
 import select
 import socket
@@ -412,6 +413,16 @@ def test_a_bad_field_costs_only_the_plan(client, fields):
 
 def test_an_endpoint_counts_as_its_text(client):
     assert client.do(ebb.Request(endpoint=["home"]), lambda: "base", {}).value == "base"
+
+
+def test_a_member_of_an_enum_counts_as_the_value_that_it_equals():
+    name, number = enum.Enum("Name", {"A": "a"}, type=str).A, enum.Enum("Number", {"ONE": 1}, type=int).ONE
+
+    def frames(name, number):
+        request = ebb.Request(endpoint=name, user=number, segment=name, shard=number, features={"kind": name})
+        return _wire.begin(1, request, 0, ()), ebb._plan.call_body(name, "/m", [(name, name)], b"")
+
+    assert frames(name, number) == frames("a", 1)
 
 
 def test_a_forked_child_has_a_session_of_its_own_and_leaves_its_parents_alone(agent, client, meanwhile):

@@ -1,15 +1,29 @@
+import errno
 import http.server
+import itertools
 import json
 import multiprocessing
+import os
+import shutil
+import ssl
 import subprocess
 import sys
 import threading
 import time
+from pathlib import Path
 
 import pytest
 from conftest import PATIENCE
 
 from ebb import Outcomes, outcomes
+from ebb.outcomes import _folder, _sender
+
+
+class Ledger(http.server.ThreadingHTTPServer):
+    def server_bind(self):
+        super().server_bind()
+        self.url = f"http://127.0.0.1:{self.server_port}"
+        self.tokens, self.all, self.answers, self.foreign = [], [], [], set()
 
 
 class Handler(http.server.BaseHTTPRequestHandler):
@@ -20,6 +34,7 @@ class Handler(http.server.BaseHTTPRequestHandler):
     def do_POST(self):
         batch = json.loads(self.rfile.read(int(self.headers["Content-Length"])))["outcomes"]
         self.server.tokens += [outcome["token"] for outcome in batch]
+        self.server.all += batch
         self.server.last = batch
         status, body = self.server.answers.pop(0) if self.server.answers else (200, {"refused": []})
         foreign = [i for i, outcome in enumerate(batch) if outcome["token"] in self.server.foreign]
@@ -36,10 +51,8 @@ class Handler(http.server.BaseHTTPRequestHandler):
 
 @pytest.fixture
 def ledger(monkeypatch):
-    monkeypatch.setattr(outcomes, "_RETRY", 0.001)
-    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
-        server.url, server.tokens, server.answers = f"http://127.0.0.1:{server.server_port}", [], []
-        server.foreign = set()
+    monkeypatch.setattr(_sender, "_RETRY", 0.001)
+    with Ledger(("127.0.0.1", 0), Handler) as server:
         threading.Thread(target=server.serve_forever, args=(0.01,)).start()
         yield server
         server.shutdown()
@@ -80,16 +93,16 @@ def test_a_named_outcome_has_a_shape_that_an_older_server_refuses_and_is_then_se
 
 
 def test_close_reports_an_outcome_that_was_dropped(ledger, monkeypatch):
-    monkeypatch.setattr(outcomes, "MOST_WAITING", 0)
+    monkeypatch.setattr(_sender, "MOST_WAITING", 0)
     recorder = Outcomes(ledger.url)
     recorder.record("t", 1)
     assert not recorder.close()
 
 
 def test_foreign_tokens_hold_up_no_others(ledger):
-    ledger.foreign.add("foreign")
+    ledger.foreign.update(foreign := [f"foreign{i}" for i in range(2 * outcomes.BATCH)])
     recorder, give_up = Outcomes(ledger.url), time.monotonic() + PATIENCE
-    for token in ["foreign"] * 2 * outcomes.BATCH + ["own"]:
+    for token in [*foreign, "own"]:
         recorder.record(token, 1)
     while not recorder.acknowledged and time.monotonic() < give_up:
         time.sleep(0.01)
@@ -99,19 +112,19 @@ def test_foreign_tokens_hold_up_no_others(ledger):
 
 
 def test_a_backlog_waits_for_its_time_for_new_outcomes_or_for_close(ledger, monkeypatch):
-    recorder, batch = Outcomes(ledger.url), outcomes.BATCH
+    recorder, batch, tokens = Outcomes(ledger.url), outcomes.BATCH, map(str, itertools.count())
+    changed = recorder._sender.get()._changed
 
     def record(count):
         for _ in range(count):
-            recorder.record("t", 1)
+            recorder.record(next(tokens), 1)
 
     def stops_at(count):
-        reached = recorder._changed.wait_for(lambda: recorder.acknowledged >= count, PATIENCE)
-        return reached and not recorder._changed.wait_for(lambda: recorder.acknowledged > count, 0.2)
+        reached = changed.wait_for(lambda: recorder.acknowledged >= count, PATIENCE)
+        return reached and not changed.wait_for(lambda: recorder.acknowledged > count, 0.2)
 
-    monkeypatch.setattr(outcomes, "_GATHER", 10 * PATIENCE)
-    monkeypatch.setattr(outcomes.time, "sleep", lambda _: None)  # The first batch need not fill.
-    with recorder._changed:
+    monkeypatch.setattr(_sender, "_GATHER", 10 * PATIENCE)
+    with changed:
         record(5 * batch)
         assert stops_at(batch)
         record(batch // 4)
@@ -120,11 +133,10 @@ def test_a_backlog_waits_for_its_time_for_new_outcomes_or_for_close(ledger, monk
 
 
 def test_a_saved_backlog_is_paced_too(ledger, spool):
-    recorder, began = Outcomes(ledger.url), time.monotonic()
-    recorder._spool.save([{"token": "t", "outcome": 1}] * 6 * outcomes.BATCH)
-    recorder.send_saved()
+    (spool / "1-a.outcomes").write_text('1 {"token":"t","outcome":1}\n' * 6 * outcomes.BATCH)
+    began, recorder = time.monotonic(), Outcomes(ledger.url)
     await_empty(spool)
-    assert recorder.acknowledged == 6 * outcomes.BATCH and time.monotonic() - began >= 5 * outcomes._GATHER
+    assert recorder.acknowledged == 6 * outcomes.BATCH and time.monotonic() - began >= 5 * _sender._GATHER
 
 
 def test_background_threads_import_nothing_so_a_fork_finds_no_module_locked(ledger):
@@ -165,8 +177,8 @@ def test_a_thread_that_outlives_main_never_waits_to_record_and_loses_nothing(led
 def test_an_exit_waits_for_no_agent_and_leaves_its_outcomes_with_a_frozen_one(agent, state):
     if state == "dead":
         agent.listener.close()
-    code = "import ebb, sys; ebb.outcomes._GATHER = 60; ebb.aio.Client(sys.argv[1]).record('last', 1)"
-    subprocess.run([sys.executable, "-c", code, agent.address], check=True, timeout=outcomes._AFTER_EXIT)
+    code = "import ebb, sys; ebb.outcomes._sender._GATHER = 60; ebb.aio.Client(sys.argv[1]).record('last', 1)"
+    subprocess.run([sys.executable, "-c", code, agent.address], check=True, timeout=Outcomes._AFTER_EXIT)
     if state == "frozen":
         with agent.listener.accept()[0] as conn, conn.makefile("rb") as sent:
             assert b'"last"' in sent.read()
@@ -174,8 +186,7 @@ def test_an_exit_waits_for_no_agent_and_leaves_its_outcomes_with_a_frozen_one(ag
 
 @pytest.mark.parametrize("connect", ["ebb.Client(at)", "asyncio.run(ebb.aio.Client(at).wait_for_agent())"])
 def test_an_agent_that_restarts_gets_the_outcomes_of_a_process_that_ended_meanwhile(spool, connect):
-    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler, bind_and_activate=False) as agent:
-        agent.tokens, agent.answers, agent.foreign = [], [], set()
+    with Ledger(("127.0.0.1", 0), Handler, bind_and_activate=False) as agent:
         agent.server_bind()
         start = f"import asyncio, ebb, sys; at = '127.0.0.1:{agent.server_port}'; "
         subprocess.run([sys.executable, "-c", start + "ebb.aio.Client(at).record('last', 1)"], check=True)
@@ -187,19 +198,142 @@ def test_an_agent_that_restarts_gets_the_outcomes_of_a_process_that_ended_meanwh
     assert set(agent.tokens) == {"last"} and not any(spool.iterdir())
 
 
-def await_empty(folder):
+def until(done):
     give_up = time.monotonic() + PATIENCE
-    while any(folder.iterdir()) and time.monotonic() < give_up:
+    while not done():
+        assert time.monotonic() < give_up
         time.sleep(0.01)
 
 
-def test_what_a_ledger_did_not_take_before_an_exit_goes_only_to_that_ledger_later(ledger, spool):
-    ledger.foreign.add("old")
-    code = "import ebb, sys; ebb.outcomes._AFTER_EXIT = 0; r = ebb.Outcomes(sys.argv[1]); r.record('old', 1)"
-    subprocess.run([sys.executable, "-c", code, ledger.url], check=True)
-    assert any(spool.iterdir()) and not Outcomes(ledger.url + "/other")._spool.files()
-    ledger.foreign.clear()
-    ledger.tokens.clear()
-    Outcomes(ledger.url).record("new", 1)
+def await_empty(folder):
+    until(lambda: not any(folder.iterdir()))
+
+
+def record_and_end(url, ending):
+    start = "import ebb, os, sys; ebb.Outcomes._AFTER_EXIT = 0; ebb.Outcomes(sys.argv[1]).record('old', 1); "
+    subprocess.run([sys.executable, "-c", PATIENT + start + ending, url], env=os.environ | {"EBB_CLUSTER": "old"})
+
+
+# A test's machine may be as slow as a disk that hangs.
+PATIENT = f"from ebb.outcomes import _spool; _spool._USUAL_WAIT = _spool._LONGEST_WAIT = {PATIENCE}; "
+
+
+@pytest.mark.parametrize("ending", ["pass", "os._exit(0)", "os.kill(os.getpid(), 15)", "os.kill(os.getpid(), 9)"])
+def test_what_a_process_leaves_is_sent_by_one_with_another_address_that_records_nothing(agent, ledger, spool, ending):
+    record_and_end("http://" + agent.address, ending)
+    ledger.answers = [(503, {}), (200, {"refused": [{"index": 0, "error": "foreign", "retry": True}]})]
+    recorder = Outcomes(ledger.url)
     await_empty(spool)
-    assert ledger.tokens == ["new", "old"]
+    assert (ledger.tokens, recorder.acknowledged) == (["old"] * 3, 1)
+
+
+def test_a_later_value_does_not_overtake_one_that_is_to_be_sent_again(ledger):
+    ledger.foreign.add("t")
+    recorder = Outcomes(ledger.url)
+    recorder.record("t", 1)
+    until(lambda: ledger.tokens)
+    recorder.record("t", 2)
+    ledger.foreign.clear()
+    assert recorder.close() and {outcome["outcome"] for outcome in ledger.all} == {1}
+
+
+def test_a_later_value_does_not_overtake_an_earlier_processes(agent, ledger, monkeypatch):
+    monkeypatch.setattr(_sender, "_DISK_WITHIN", PATIENCE)
+    record_and_end("http://" + agent.address, "pass")
+    recorder = Outcomes(ledger.url)
+    recorder.record("old", 2)
+    assert recorder.close() and {outcome["outcome"] for outcome in ledger.all} == {1}
+
+
+def test_the_spool_files_of_0_4_are_sent_whole(ledger, spool):
+    shutil.copytree(Path(__file__).parents[2] / "testdata/spool-0.4", spool, dirs_exist_ok=True)
+    recorder = Outcomes(ledger.url)
+    await_empty(spool)
+    each = [
+        {"token": "plain", "outcome": 1},
+        {"token": "named", "name": "watch_time", "value": -2.5e-7},
+        {"token": 'odd"\\\u00e9', "outcome": 1e22},
+    ]
+    assert ledger.all == each * 2 and recorder.close()
+
+
+def test_a_damaged_or_cut_line_costs_only_itself(ledger, spool, caplog):
+    lines = (
+        '1 {"token":"a","outcome":1}',
+        '2 {"token":"\0","outcome":1}',
+        '3 {"token":"b","outcome":1}',
+        '4 {"token":"c',
+    )
+    (spool / "1-a.outcomes").write_text("\n".join(lines))
+    recorder = Outcomes(ledger.url)
+    await_empty(spool)
+    assert recorder.close() and ledger.tokens == ["a", "b"] and "1 outcomes in" in caplog.text
+
+
+@pytest.mark.parametrize("fault", ["hung", "full"])
+def test_a_bad_disk_holds_up_neither_record_nor_sending_and_is_used_again(ledger, spool, monkeypatch, fault):
+    mended, append = threading.Event(), _folder.File.append
+
+    def faulty(file, data):
+        if not mended.wait(10 * PATIENCE if fault == "hung" else 0):
+            raise OSError(errno.ENOSPC, "full")
+        append(file, data)
+
+    monkeypatch.setattr(_folder.File, "append", faulty)
+    ledger.foreign.add("0")
+    recorder, began = Outcomes(ledger.url), time.monotonic()
+    for token in range(1000):
+        recorder.record(str(token), 1)
+    assert time.monotonic() - began < PATIENCE / 2
+    until(lambda: recorder.acknowledged == 999)
+    mended.set()
+    assert '"0"' in Path(recorder._sender.get()._spool.settle(PATIENCE)).read_text()
+    ledger.foreign.clear()
+    assert recorder.close()
+    await_empty(spool)
+
+
+def test_the_spool_does_not_grow_with_what_the_ledger_has_answered(ledger):
+    ledger.foreign.add("0")
+    recorder = Outcomes(ledger.url)
+    for token in range(5000):
+        recorder.record(str(token), 1)
+    until(lambda: len(recorder._sender.get()._waiting) == 1)
+    saved = Path(recorder._sender.get()._spool.settle(PATIENCE)).read_text()
+    ledger.foreign.clear()
+    assert recorder.close() and '"0"' in saved and saved.count("\n") <= 2002
+
+
+def test_a_name_that_is_taken_in_the_temporary_folder_is_passed_over(agent, ledger, spool, monkeypatch):
+    monkeypatch.delenv("EBB_SPOOL")
+    monkeypatch.setenv("TMPDIR", str(spool))
+    monkeypatch.setattr("tempfile.tempdir", None)
+    (planted := spool / "planted").mkdir()
+    (planted / "1-a.outcomes").write_text('1 {"token":"planted","outcome":1}\n')
+    (spool / f"ebb-outcomes-{os.geteuid()}").symlink_to(planted)
+    record_and_end("http://" + agent.address, "pass")
+    os.mkfifo(spool / f"ebb-outcomes-{os.geteuid()}.1/0-a.outcomes")
+    recorder = Outcomes(ledger.url)
+    until(lambda: recorder.acknowledged)
+    assert recorder.close() and ledger.tokens == ["old"]
+
+
+def test_certificates_are_read_again_when_they_change(tmp_path_factory):
+    def issue():
+        folder = tmp_path_factory.mktemp("certs")
+        how = "req -x509 -newkey ed25519 -nodes -subj /CN=test -addext subjectAltName=IP:127.0.0.1 -keyout key -out crt"
+        subprocess.run(["openssl", *how.split()], cwd=folder, check=True, capture_output=True)
+        return folder
+
+    own, renewed = issue(), issue()
+    recorder_files = {"cert": (str(own / "crt"), str(own / "key")), "verify": str(own / "crt")}
+    tls = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH, cafile=renewed / "crt")
+    tls.verify_mode = ssl.CERT_REQUIRED
+    tls.load_cert_chain(renewed / "crt", renewed / "key")
+    with Ledger(("127.0.0.1", 0), Handler) as server:
+        server.socket = tls.wrap_socket(server.socket, server_side=True)
+        threading.Thread(target=server.handle_request).start()
+        recorder = Outcomes(f"https://127.0.0.1:{server.server_port}", **recorder_files)
+        shutil.copytree(renewed, own, dirs_exist_ok=True)
+        recorder.record("t", 1)
+        assert recorder.close(PATIENCE)

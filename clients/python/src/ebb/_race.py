@@ -56,7 +56,7 @@ class Race(Generic[T, P]):
         self._id = session.next_id()
         try:
             start = now if self._request.start is None else self._request.start
-            self._endpoint = "" if self._request.endpoint is None else str(self._request.endpoint)
+            self._endpoint = _wire.name_of(self._request.endpoint)
             frame = _wire.begin(self._id, self._request, now - start, self._plans)
         except (TypeError, ValueError, AttributeError, OverflowError, struct.error) as error:
             self._word, self._error = _Word(0, "excluded"), error

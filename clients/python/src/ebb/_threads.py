@@ -17,12 +17,12 @@ from typing import Any, Concatenate, ParamSpec, TypeVar
 
 from . import _cpu, _wire, _workers
 from ._channel import Channel, Method
-from ._handover import AgentOutcomes
 from ._plan import Exchange, Metadata, Part, Scope, current, reader, scope_for
 from ._race import Race
 from ._session import LINGER, REDIAL, SILENCE, Outage, Session
 from ._types import PlanError, Request, Result
 from ._workers import Signal
+from .outcomes import AgentOutcomes
 
 T = TypeVar("T")
 P = ParamSpec("P")

@@ -1,5 +1,6 @@
 """The frames of the agent's protocol, which clients/PROTOCOL.md defines."""
 
+import enum
 import functools
 import math
 import os
@@ -59,10 +60,17 @@ def blob(data: bytes) -> bytes:
     return _LENGTH.pack(len(data)) + data
 
 
+def name_of(value: object) -> str:
+    """A string or an integer stands for what it equals, though as a member of an Enum it prints as something else."""
+    if isinstance(value, str):
+        return str.__str__(value)
+    if isinstance(value, int) and isinstance(value, enum.Enum):
+        return int.__repr__(value)
+    return "" if value is None else str(value)
+
+
 def text(value: object) -> bytes:
-    if value is None:
-        return _EMPTY
-    data = str(value).encode("utf-8", "backslashreplace")
+    data = name_of(value).encode("utf-8", "backslashreplace")
     return _LENGTH.pack(len(data)) + data
 
 

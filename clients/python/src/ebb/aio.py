@@ -10,11 +10,11 @@ from typing import Any, Concatenate, ParamSpec, TypeVar
 
 from . import _cpu, _tasks, _wire
 from ._channel import Channel, Method
-from ._handover import AgentOutcomes
 from ._plan import Metadata, Part, Run, Scope, current, reader, scope_for
 from ._race import Race
 from ._session import LINGER, REDIAL, SILENCE, Outage, Session
 from ._types import PlanEnded, Request, Result
+from .outcomes import AgentOutcomes
 
 __all__ = ["Client", "fan_out", "http", "pause", "read", "split", "stage"]
 

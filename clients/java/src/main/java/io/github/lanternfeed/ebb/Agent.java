@@ -1,11 +1,11 @@
 package io.github.lanternfeed.ebb;
 
+import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.util.concurrent.CompletableFuture;
 
 /** Where the agent listens, and the HTTP client for it. */
 final class Agent {
@@ -25,8 +25,9 @@ final class Agent {
     return new InetSocketAddress(root.getHost(), root.getPort());
   }
 
-  CompletableFuture<HttpResponse<byte[]>> send(String path, HttpRequest.Builder request) {
-    return HTTP.sendAsync(request.copy().uri(URI.create(root + path)).build(), HttpResponse.BodyHandlers.ofByteArray());
+  /** Blocks, since the JDK completes sendAsync on the common pool, which the application may have filled. */
+  HttpResponse<byte[]> send(String path, HttpRequest.Builder request) throws IOException, InterruptedException {
+    return HTTP.send(request.uri(URI.create(root + path)).build(), HttpResponse.BodyHandlers.ofByteArray());
   }
 
   @Override

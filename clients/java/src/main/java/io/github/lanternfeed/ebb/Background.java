@@ -43,6 +43,29 @@ final class Background {
     }
   }
 
+  /** Gives the result of code that may block. */
+  static <T> CompletionStage<T> supply(Callable<T> code) {
+    return CompletableFuture.completedFuture(code)
+        .thenComposeAsync(same -> attempt(() -> CompletableFuture.completedFuture(same.call())), WORKERS);
+  }
+
+  static boolean isExiting() {
+    try {
+      return Runtime.getRuntime().removeShutdownHook(new Thread());
+    } catch (IllegalStateException exiting) {
+      return true;
+    }
+  }
+
+  /** Uses the standard error once the JVM is exiting, since loggers close in hooks of their own. */
+  static void logToTheEnd(System.Logger.Level level, String message) {
+    if (isExiting()) {
+      System.err.println(message);
+    } else {
+      LOG.log(level, message);
+    }
+  }
+
   /** Completes a future of the application's, whose dependents must not hold up the calling thread. */
   static void deliver(Runnable completion) {
     start(completion, noThread -> completion.run());

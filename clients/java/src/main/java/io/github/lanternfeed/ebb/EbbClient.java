@@ -38,7 +38,7 @@ public final class EbbClient implements AutoCloseable {
   /** Connects to HOST:PORT in the background. Until then, requests get baseline with the reason "no_agent". */
   public EbbClient(String address) {
     agent = new Agent(address.strip());
-    outcomes = new Outcomes(agent);
+    outcomes = new Outcomes(agent, SpoolFolder.fromEnvironment());
     latest = new Session(agent);
     Background.thread("ebb-agent", this::keepConnected).start();
   }
@@ -54,7 +54,7 @@ public final class EbbClient implements AutoCloseable {
     return new Race<>(plans).run(connected.getNow(null), request, baseline);
   }
 
-  /** Reports how the reply that carried the token turned out. It never waits. An empty token needs no record. */
+  /** Reports how the reply that carried the token turned out. It never waits for the ledger. */
   public void record(String token, double outcome) {
     outcomes.add(token, "", outcome);
   }
@@ -98,7 +98,7 @@ public final class EbbClient implements AutoCloseable {
     return outcomes.flush(timeout);
   }
 
-  /** Waits up to 10 s for the ledger, and saves the outcomes that are left. Requests then get baseline only. */
+  /** Waits up to 10 s for the ledger, and leaves the rest in the spool. Requests then get baseline only. */
   @Override
   public void close() {
     closed = true;

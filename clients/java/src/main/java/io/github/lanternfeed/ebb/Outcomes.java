@@ -1,102 +1,112 @@
 package io.github.lanternfeed.ebb;
 
+import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
-/** Sends outcomes to the agent in batches, until the ledger has answered. Each is kept as its JSON object. */
+/** A client's outcomes, from {@code record} until the ledger has answered for them. */
 final class Outcomes {
-  private static final int BATCH = 1000;
-  private static final int MOST_WAITING = 100 * BATCH;
+  static final int BATCH = 1000;
+  static final int MOST_WAITING = 100 * BATCH;
   /** New outcomes that earn a backlog one batch, so that it goes four times as fast as they come. */
   private static final int EARN_A_BATCH = BATCH / 4;
   private static final long GATHER = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long RETRY = TimeUnit.SECONDS.toNanos(1);
-  private static final long RESEND = TimeUnit.SECONDS.toNanos(10);
-  private static final Pattern NAME = Pattern.compile("([a-z][a-z0-9_]{0,63})?");
+  /** After so long, sending and closing go on without the disk. */
+  private static final long DISK_WITHIN = TimeUnit.SECONDS.toNanos(1);
 
   private final Agent agent;
+  /** The first value of each. */
+  private final Map<String, Outcome> waiting = new ConcurrentHashMap<>();
   private final Spool spool;
-  private final Thread sender = Background.thread("ebb-outcomes", this::sendAll);
-  private final Thread atExit = new Thread(this::endWithTheProcess, "ebb-exit");
-  private volatile long resendDue = System.nanoTime() + RESEND;
+  private final Leftovers leftovers;
+  private final Thread atExit = new Thread(this::hurryAtExit, "ebb-exit");
 
   // These are guarded by this. One that is to be sent again never holds up a new one.
-  private final Deque<String> fresh = new ArrayDeque<>();
-  private final Deque<String> again = new ArrayDeque<>();
-  private List<String> batch = List.of();
+  private final Deque<Outcome> fresh = new ArrayDeque<>();
+  private final Deque<Outcome> again = new ArrayDeque<>();
   private long retryDue = System.nanoTime();
-  private long dropped;
+  private volatile long dropped;
   private int sinceBatch;
   private int flushing;
-  private boolean saved;
-  private volatile boolean ended;
+  private boolean sending;
+  private boolean closed;
 
-  Outcomes(Agent agent) {
+  Outcomes(Agent agent, SpoolFolder folder) {
     this.agent = agent;
-    spool = new Spool(agent.toString());
-    Runtime.getRuntime().addShutdownHook(atExit);
-    sender.start();
+    spool = new Spool(folder::newFile, waiting.values());
+    leftovers = new Leftovers(folder, batch -> send(batch).isEmpty());
+    Background.thread("ebb-leftovers", leftovers::keepLooking).start();
+    if (!Background.isExiting()) {
+      Runtime.getRuntime().addShutdownHook(atExit);
+    }
   }
 
-  void add(String token, String name, double outcome) {
+  void add(String token, String name, double value) {
     if (token == null || token.isEmpty()) {
       return;
-    } else if (token.length() > 2048) {
-      throw new IllegalArgumentException("ebb: a token is a reply's own, and this has the length " + token.length());
-    } else if (!Double.isFinite(outcome)) {
-      throw new IllegalArgumentException("ebb: an outcome must be a finite number, not " + outcome);
-    } else if (!NAME.matcher(name).matches()) {
-      throw new IllegalArgumentException("ebb: an outcome's name must match [a-z][a-z0-9_]{0,63}, unlike " + name);
     }
-    String fields = name.isEmpty() ? ",\"outcome\":" : ",\"name\":" + Json.quote(name) + ",\"value\":";
-    enqueue("{\"token\":" + Json.quote(token) + fields + outcome + "}");
+    Outcome outcome = Outcome.of(token, name, value);
+    if (enqueue(outcome)) {
+      spool.keep(outcome);
+    }
   }
 
-  private synchronized void enqueue(String outcome) {
+  private synchronized boolean enqueue(Outcome outcome) {
+    if (waiting.containsKey(outcome.key())) {
+      return false;
+    }
     if (++sinceBatch == EARN_A_BATCH) {
       notifyAll();
     }
-    if (ended) { // Another shutdown hook may still be finishing requests.
-      saved = true;
-      spool.save(List.of(outcome));
-    } else if (waiting() < MOST_WAITING) {
-      fresh.add(outcome);
-    } else if (dropped++ % BATCH == 0) {
-      Background.LOG.log(Level.ERROR, "ebb: dropping outcomes, since {0} await the ledger", MOST_WAITING);
+    if (waiting.size() >= MOST_WAITING) {
+      if (dropped++ % BATCH == 0) {
+        logDropped();
+      }
+      return false;
     }
+    waiting.put(outcome.key(), outcome);
+    fresh.add(outcome);
+    if (!sending) {
+      sending = true;
+      Background.start(this::sendAll, noThread -> stopSending()); // Then the next record sends it.
+    }
+    return true;
   }
 
-  private int waiting() {
-    return fresh.size() + again.size() + batch.size();
+  private void logDropped() {
+    Background.logToTheEnd(Level.ERROR,
+        "ebb: " + dropped + " outcomes were dropped, since " + MOST_WAITING + " awaited the ledger");
   }
 
   void sendSavedSoon() {
-    resendDue = System.nanoTime();
+    leftovers.lookSoon();
   }
 
   synchronized boolean flush(Duration timeout) throws InterruptedException {
     flushing++;
     notifyAll();
     try {
-      await(() -> waiting() == 0, timeout.toNanos());
+      await(waiting::isEmpty, timeout.toNanos());
     } finally {
       flushing--;
     }
-    return waiting() == 0 && dropped == 0 && !saved;
+    return waiting.isEmpty() && dropped == 0;
   }
 
   private synchronized void await(BooleanSupplier condition, long nanos) throws InterruptedException {
@@ -108,74 +118,87 @@ final class Outcomes {
 
   void close() throws InterruptedException {
     try {
-      end(Duration.ofSeconds(10));
-      Runtime.getRuntime().removeShutdownHook(atExit);
-    } catch (IllegalStateException ignored) {
-      // The JVM is ending already.
+      awaitLedger(Duration.ofSeconds(10));
     } finally {
+      synchronized (this) {
+        closed = true;
+      }
+      leftovers.close();
       spool.release();
+      reportWhatIsLeft();
+      try {
+        Runtime.getRuntime().removeShutdownHook(atExit);
+      } catch (IllegalStateException ignored) {
+        // The JVM is ending already.
+      }
     }
   }
 
-  private void endWithTheProcess() {
+  /** The spool may end with the container. This ends nothing, since other hooks may still be finishing requests. */
+  private void hurryAtExit() {
+    synchronized (this) {
+      flushing++;
+    }
     try {
-      end(Duration.ofSeconds(1));
+      awaitLedger(Duration.ofSeconds(1));
     } catch (InterruptedException hurried) {
       Thread.currentThread().interrupt();
     }
+    reportWhatIsLeft();
   }
 
-  private synchronized void end(Duration patience) throws InterruptedException {
-    try {
-      flush(patience);
-    } finally {
-      ended = true;
-      if (waiting() > 0) {
-        saved = true;
-        spool.save(Stream.of(batch, fresh, again).flatMap(Collection::stream).toList());
-        batch = List.of();
-        fresh.clear();
-        again.clear();
-      }
+  private void awaitLedger(Duration patience) throws InterruptedException {
+    long leftoversDue = System.nanoTime() + DISK_WITHIN;
+    flush(patience);
+    leftovers.awaitTried(leftoversDue - System.nanoTime()); // Or processes that are all brief would never send any.
+  }
+
+  private void reportWhatIsLeft() {
+    Optional<Path> file = spool.settle();
+    int left = waiting.size();
+    if (left > 0 && file.isPresent()) {
+      Background.logToTheEnd(Level.WARNING, "ebb: " + left + " outcomes still await the ledger, in " + file.get());
+    } else if (left > 0) {
+      Background.logToTheEnd(Level.ERROR, "ebb: " + left + " outcomes could be neither sent nor saved");
+    }
+    if (dropped > 0) {
+      logDropped();
     }
   }
 
   private void sendAll() {
-    while (!ended) {
-      sendNext();
-      if (System.nanoTime() - resendDue >= 0) {
-        resendDue = System.nanoTime() + RESEND;
-        spool.drain(this::sendWhole);
-      }
-    }
-  }
-
-  /** Sends one batch, if any outcome waits, and returns when the next may go. */
-  private void sendNext() {
-    List<String> sending = takeBatch();
-    List<String> left = sending.isEmpty() ? sending : send(sending);
-    settle(left);
-    if (!left.isEmpty() && left.size() == sending.size()) {
-      LockSupport.parkNanos(RETRY);
-    } else if (sending.size() < BATCH) {
-      LockSupport.parkNanos(GATHER);
-    } else {
-      pace();
-    }
-  }
-
-  /** Spaces the batches of a backlog, so that it does not crowd out baseline, unless someone waits for it. */
-  private void pace() {
     try {
-      await(() -> flushing > 0 || sinceBatch >= EARN_A_BATCH, GATHER);
-    } catch (InterruptedException ignored) {
-      // Nothing interrupts the sender.
+      leftovers.awaitKnown(DISK_WITHIN);
+      boolean backlog = false;
+      while (keepsSending()) {
+        List<Outcome> batch = takeBatch(backlog);
+        List<Outcome> left = batch.isEmpty() ? batch : send(batch);
+        settle(batch, left);
+        backlog = batch.size() == BATCH;
+        if (!left.isEmpty() && left.size() == batch.size()) {
+          TimeUnit.NANOSECONDS.sleep(RETRY);
+        }
+      }
+    } catch (InterruptedException unloading) {
+      stopSending();
     }
   }
 
-  private synchronized List<String> takeBatch() {
+  /** A closed client tries each outcome once, and leaves the rest to others. */
+  private synchronized boolean keepsSending() {
+    sending = !fresh.isEmpty() || !closed && !again.isEmpty();
+    return sending;
+  }
+
+  private synchronized void stopSending() {
+    sending = false;
+  }
+
+  /** Lets a batch fill, and spaces those of a backlog so that it does not crowd out baseline. */
+  private synchronized List<Outcome> takeBatch(boolean backlog) throws InterruptedException {
+    await(() -> backlog ? flushing > 0 || sinceBatch >= EARN_A_BATCH : flushing > 0 && !fresh.isEmpty(), GATHER);
     sinceBatch = 0;
-    batch = new ArrayList<>();
+    List<Outcome> batch = new ArrayList<>();
     while (batch.size() < BATCH && !fresh.isEmpty()) {
       batch.add(fresh.remove());
     }
@@ -185,30 +208,23 @@ final class Outcomes {
     return batch;
   }
 
-  private synchronized void settle(List<String> left) {
-    if (!ended && again.addAll(left)) {
+  private synchronized void settle(List<Outcome> batch, List<Outcome> left) {
+    if (again.addAll(left)) {
       retryDue = System.nanoTime() + RETRY;
     }
-    batch = List.of();
+    Set<Outcome> unanswered = new HashSet<>(left);
+    batch.stream().filter(outcome -> !unanswered.contains(outcome)).forEach(outcome -> waiting.remove(outcome.key()));
     notifyAll();
   }
 
-  private boolean sendWhole(List<String> outcomes) {
-    boolean whole = true;
-    for (int at = 0; at < outcomes.size(); at += BATCH) {
-      whole &= send(outcomes.subList(at, Math.min(at + BATCH, outcomes.size()))).isEmpty();
-      sendNext();
-    }
-    return whole;
-  }
-
   /** Returns the outcomes to send again. That is safe: an outcome counts once. */
-  private List<String> send(List<String> outcomes) {
+  private List<Outcome> send(List<Outcome> outcomes) {
+    List<String> objects = outcomes.stream().map(leftovers::firstValue).map(Outcome::json).toList();
     HttpRequest.Builder request = HttpRequest.newBuilder().timeout(Duration.ofSeconds(15))
         .header("Content-Type", "application/json")
-        .POST(HttpRequest.BodyPublishers.ofString("{\"outcomes\":[" + String.join(",", outcomes) + "]}"));
+        .POST(HttpRequest.BodyPublishers.ofString("{\"outcomes\":[" + String.join(",", objects) + "]}"));
     try {
-      HttpResponse<byte[]> answer = agent.send("/v1/outcomes", request).join();
+      HttpResponse<byte[]> answer = agent.send("/v1/outcomes", request);
       String text = new String(answer.body(), StandardCharsets.UTF_8);
       if (answer.statusCode() != 200) {
         throw new IllegalStateException("status " + answer.statusCode() + ": " + text.strip());
@@ -220,7 +236,7 @@ final class Outcomes {
       }
       return refusals.stream().filter(refusal -> "true".equals(refusal.get("retry")))
           .map(refusal -> outcomes.get(Integer.parseInt(refusal.get("index")))).toList();
-    } catch (RuntimeException error) {
+    } catch (IOException | InterruptedException | RuntimeException error) {
       Background.LOG.log(Level.WARNING, "ebb: the ledger has not taken {0} outcomes: {1}", outcomes.size(), error);
       return outcomes;
     }

@@ -56,7 +56,9 @@ final class Race<T> implements Session.Listener {
 
   /** Takes null for no session. */
   CompletableFuture<Result<T>> run(Session current, Request request, Callable<? extends CompletionStage<T>> baseline) {
-    if (current != null) {
+    if (Run.isInPlan()) { // It would pass for a real request.
+      reason = "excluded";
+    } else if (current != null) {
       begin(current, request);
     }
     Background.attempt(baseline).whenComplete(this::endBaseline);

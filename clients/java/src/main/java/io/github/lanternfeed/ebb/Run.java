@@ -2,13 +2,18 @@ package io.github.lanternfeed.ebb;
 
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 
 /** One attempt of a plan, which its parts share. */
 final class Run {
+  private static final ThreadLocal<Boolean> IN_PLAN = ThreadLocal.withInitial(() -> false);
+
   private final Session session;
   private final long id;
   private final long deadline;
@@ -20,6 +25,23 @@ final class Run {
     this.session = session;
     this.id = id;
     this.deadline = deadline;
+    Future<?> cutoff = Background.after(deadline - System.nanoTime(), this::cancel); // The agent may be frozen.
+    ended.thenRun(() -> cutoff.cancel(false));
+  }
+
+  /** Is {@link Background#attempt} for a plan's own code. */
+  static <T> CompletionStage<T> asPlan(Callable<? extends CompletionStage<T>> code) {
+    boolean outer = IN_PLAN.get();
+    IN_PLAN.set(true);
+    try {
+      return Background.attempt(code);
+    } finally {
+      IN_PLAN.set(outer);
+    }
+  }
+
+  static boolean isInPlan() {
+    return IN_PLAN.get();
   }
 
   Session session() {

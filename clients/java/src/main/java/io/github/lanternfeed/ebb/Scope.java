@@ -109,7 +109,8 @@ public final class Scope {
     return step(() -> {
       httpCalls.incrementAndGet();
       String name = URLEncoder.encode(stage, StandardCharsets.UTF_8).replace("+", "%20");
-      return run.session().agent().send("/v1/calls/" + id + "/" + name + rooted(path), request);
+      HttpRequest.Builder own = request.copy();
+      return Background.supply(() -> run.session().agent().send("/v1/calls/" + id + "/" + name + rooted(path), own));
     });
   }
 
@@ -151,7 +152,7 @@ public final class Scope {
           .thenComposeAsync(leave -> {
             run.check();
             began.set(System.nanoTime());
-            return Background.<T>attempt(roundTrip);
+            return Run.<T>asPlan(roundTrip);
           }, Background.WORKERS)
           .whenComplete((v, error) -> endWork(work, began.get() == 0 ? 0 : System.nanoTime() - began.get(), error));
     });
@@ -167,7 +168,7 @@ public final class Scope {
       run.session().send(workFrame(work, LOCAL_STAGE, stage));
       ThreadMXBean threads = ManagementFactory.getThreadMXBean();
       long began = threads.getCurrentThreadCpuTime();
-      return Background.attempt(() -> CompletableFuture.completedFuture(compute.call())).whenComplete((v, error) -> {
+      return Run.asPlan(() -> CompletableFuture.completedFuture(compute.call())).whenComplete((v, error) -> {
         LOCAL_CORES.release();
         long cpu = threads.getCurrentThreadCpuTime() - began;
         if (CORES == 1) { // Then it was baseline's core, which the agent rations.
@@ -226,7 +227,7 @@ public final class Scope {
       run.session().send(frame.flag(run.nanosLeft() == 0).integer(httpCalls.get()));
       settle(ended, value, error);
     };
-    Background.start(() -> Background.attempt(() -> {
+    Background.start(() -> Run.asPlan(() -> {
       run.check();
       return CompletableFuture.completedFuture(code.run(this));
     }).whenComplete(finish), noThread -> finish.accept(null, noThread));

@@ -1,106 +1,213 @@
 package io.github.lanternfeed.ebb;
 
-import java.io.FileOutputStream;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.DirectoryIteratorException;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Predicate;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 
-/** Files of the outcomes that processes could not send before they ended. A file is locked while it may still grow. */
+/**
+ * Keeps a client's unanswered outcomes in a file, so that they outlive the process however it ends.
+ *
+ * <p>Only its own thread touches the disk, so one that is slow or hangs holds a caller briefly, and then no more.
+ */
 final class Spool {
-  /** A second channel to one of this JVM's own files would undo its lock. */
-  private static final Set<Path> OPEN = ConcurrentHashMap.newKeySet();
-
-  private final String prefix;
-  private final Path folder;
-  private final boolean stated;
-  private Path path;
-  private FileOutputStream file;
-
-  Spool(String destination) {
-    prefix = destination.replaceAll("\\W", "_") + "-";
-    String setting = System.getenv().getOrDefault("EBB_SPOOL", "");
-    stated = !setting.isBlank();
-    String own = "ebb-outcomes-" + System.getProperty("user.name").replaceAll("\\W", "_");
-    folder = stated ? Path.of(setting) : Path.of(System.getProperty("java.io.tmpdir"), own);
+  /** Makes the spool's next file. */
+  interface Maker {
+    SpoolFile newFile() throws IOException;
   }
 
-  synchronized void save(List<String> outcomes) {
+  /** A line to write. An empty one asks for the file to be brought up to date. */
+  private record Note(String line, CountDownLatch written) {}
+
+  /** A sound disk takes a write in this time. */
+  private static final long USUAL_WAIT = TimeUnit.MILLISECONDS.toNanos(1);
+  private static final long LONGEST_WAIT = TimeUnit.MILLISECONDS.toNanos(50);
+  /** All waits beyond the usual share this much, which returns at a hundredth of the time that passes. */
+  private static final long MOST_CREDIT = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final int TIME_PER_CREDIT = 100;
+  /** A file with nothing left is deleted after so long, and a disk that fails is tried again. */
+  private static final long IDLE = TimeUnit.SECONDS.toNanos(1);
+  /** A file is not written anew for so few answered lines. */
+  private static final int STALE_LINES = 2000;
+
+  private final Maker maker;
+  private final Collection<Outcome> waiting;
+  private final BlockingQueue<Note> inbox = new LinkedBlockingQueue<>();
+  private final AtomicBoolean writing = new AtomicBoolean();
+  /** The last write that a caller gave up. */
+  private volatile CountDownLatch overdue = new CountDownLatch(0);
+  private volatile long credit = MOST_CREDIT;
+  private volatile long credited = System.nanoTime();
+  private volatile boolean released;
+
+  // Only the writer sets these.
+  private volatile Path wholeIn;
+  private SpoolFile file;
+  private int lines;
+  private boolean failing;
+  private long failedAt;
+
+  Spool(Maker maker, Collection<Outcome> waiting) {
+    this.maker = maker;
+    this.waiting = waiting;
+  }
+
+  /** Returns once the kernel has an outcome that waits, or when that takes too long. */
+  void keep(Outcome outcome) {
+    CountDownLatch written = submit(outcome.line());
+    if (overdue.getCount() > 0) {
+      return;
+    }
+    long began = System.nanoTime();
+    long allowed = Math.min(credit + (began - credited) / TIME_PER_CREDIT, MOST_CREDIT);
+    if (!await(written, Math.min(USUAL_WAIT + Math.max(allowed, 0), LONGEST_WAIT))) {
+      overdue = written;
+    }
+    credited = began;
+    credit = Math.max(allowed - Math.max(System.nanoTime() - began - USUAL_WAIT, 0), 0);
+  }
+
+  /** Brings the file up to date, and returns it if it has all that waits. */
+  Optional<Path> settle() {
+    boolean inUse = writing.get() || !waiting.isEmpty();
+    return inUse && await(submit(""), IDLE) ? Optional.ofNullable(wholeIn) : Optional.empty();
+  }
+
+  /** From now on, a file that is up to date is left for other clients to send. */
+  void release() {
+    released = true;
+  }
+
+  /** An earlier interrupt does not shorten it, since a pool that is shut down interrupts its last requests. */
+  private static boolean await(CountDownLatch latch, long nanos) {
+    boolean interrupted = Thread.interrupted();
     try {
-      if (file == null) {
-        open();
+      return latch.await(nanos, TimeUnit.NANOSECONDS);
+    } catch (InterruptedException hurried) {
+      interrupted = true;
+      return false;
+    } finally {
+      if (interrupted) {
+        Thread.currentThread().interrupt();
       }
-      file.write((String.join("\n", outcomes) + "\n").getBytes(StandardCharsets.US_ASCII));
-    } catch (IOException error) {
-      Background.LOG.log(Level.ERROR, "ebb: {0} outcomes could be neither sent nor saved: {1}", outcomes.size(), error);
     }
   }
 
-  private void open() throws IOException {
-    Path part = Files.createTempFile(Files.createDirectories(folder), prefix, ".part");
-    if (!stated && !Files.getOwner(part).equals(Files.getOwner(folder, LinkOption.NOFOLLOW_LINKS))) {
-      throw new IOException(folder + " belongs to another user; set EBB_SPOOL");
+  private CountDownLatch submit(String line) {
+    Note note = new Note(line, new CountDownLatch(1));
+    inbox.add(note);
+    if (writing.compareAndSet(false, true)) {
+      Background.start(this::writeAll, noThread -> writing.set(false));
     }
-    path = folder.resolve(part.getFileName().toString().replace(".part", ".jsonl"));
-    OPEN.add(path);
-    FileOutputStream opened = new FileOutputStream(part.toFile());
-    opened.getChannel().tryLock();
-    Files.move(part, path);
-    file = opened;
-    Background.LOG.log(Level.WARNING, "ebb: leaving outcomes in {0}, for the next process to send", path);
+    return note.written;
   }
 
-  /** Lets others send what has been saved. The end of the process does the same. */
-  synchronized void release() {
-    if (file != null) {
+  private void writeAll() {
+    do {
       try {
-        file.close();
-      } catch (IOException error) {
-        Background.LOG.log(Level.ERROR, "ebb: cannot close {0}: {1}", path, error);
+        do {
+          writeNext();
+        } while (file != null || failing);
+      } catch (InterruptedException ignored) {
+        // The next outcome starts another writer.
+      } finally {
+        writing.set(false);
       }
-      file = null;
-      OPEN.remove(path);
-    }
+    } while (!inbox.isEmpty() && writing.compareAndSet(false, true));
   }
 
-  /** Gives each finished file's outcomes to send, and deletes the file if that returns true. */
-  void drain(Predicate<List<String>> send) {
-    try (DirectoryStream<Path> files = Files.newDirectoryStream(folder, prefix + "*.jsonl")) {
-      for (Path each : files) {
-        if (OPEN.add(each)) {
-          drain(each, send);
-          OPEN.remove(each);
-        }
-      }
-    } catch (IOException | DirectoryIteratorException ignored) {
-      // Nothing has been saved there.
+  private void writeNext() throws InterruptedException {
+    List<Note> notes = new ArrayList<>();
+    Note first = inbox.poll(IDLE, TimeUnit.NANOSECONDS);
+    if (first != null) {
+      notes.add(first);
+      inbox.drainTo(notes);
     }
-  }
-
-  private static void drain(Path saved, Predicate<List<String>> send) {
-    try (FileChannel in = FileChannel.open(saved, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
-      if (in.tryLock() != null) {
-        String text = new String(Channels.newInputStream(in).readAllBytes(), StandardCharsets.US_ASCII);
-        if (send.test(text.substring(0, text.lastIndexOf('\n') + 1).lines().toList())) { // A kill may cut a line.
-          Files.delete(saved);
-        }
-      }
-    } catch (NoSuchFileException ignored) {
-      // Another process has sent it.
+    boolean tidy = notes.isEmpty();
+    StringBuilder text = new StringBuilder();
+    for (Note note : notes) {
+      text.append(note.line);
+      tidy |= note.line.isEmpty();
+    }
+    try {
+      lines += notes.size();
+      update(text, tidy);
     } catch (IOException error) {
-      Background.LOG.log(Level.ERROR, "ebb: cannot send the outcomes in {0}: {1}", saved, error);
+      noteFailure(error);
+    } finally {
+      if (tidy && released) {
+        letGo();
+      }
+      for (Note note : notes) {
+        note.written.countDown();
+      }
     }
+  }
+
+  private void noteFailure(IOException error) {
+    if (!failing) {
+      Background.LOG.log(Level.ERROR, "ebb: outcomes are only in memory, as EBB_SPOOL cannot be written: " + error);
+    }
+    wholeIn = null;
+    failing = true;
+    failedAt = System.nanoTime();
+  }
+
+  private void update(CharSequence text, boolean tidy) throws IOException {
+    if (file != null && !failing) {
+      file.append(text);
+      if (lines > 2 * waiting.size() + STALE_LINES || tidy && (waiting.isEmpty() || !Files.exists(file.path()))) {
+        replaceFile();
+      }
+    } else if (!failing || tidy || System.nanoTime() - failedAt >= IDLE) {
+      replaceFile();
+    }
+  }
+
+  private void replaceFile() throws IOException {
+    StringBuilder text = new StringBuilder();
+    lines = 0;
+    for (Outcome outcome : waiting) {
+      text.append(outcome.line());
+      lines++;
+    }
+    SpoolFile fresh = lines == 0 ? null : maker.newFile();
+    SpoolFile unwanted = fresh;
+    try {
+      if (fresh != null) {
+        fresh.append(text);
+        wholeIn = fresh.path();
+      }
+      unwanted = file;
+      file = fresh;
+      failing = false;
+    } finally {
+      try (SpoolFile closing = unwanted) {
+        if (closing != null) {
+          Files.deleteIfExists(closing.path());
+        }
+      }
+    }
+  }
+
+  private void letGo() {
+    try {
+      if (file != null) {
+        file.close();
+      }
+    } catch (IOException error) {
+      noteFailure(error);
+    }
+    file = null;
+    failing = false;
   }
 }

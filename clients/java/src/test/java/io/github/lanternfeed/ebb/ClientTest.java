@@ -25,12 +25,13 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Tests against an agent that each plays by hand, for moments that a real one cannot be made to meet. */
 final class ClientTest {
   /** It only ends a test that has failed. */
-  private static final Duration PATIENCE = Duration.ofSeconds(20);
+  static final Duration PATIENCE = Duration.ofSeconds(20);
   private static final byte[] EMPTY = new byte[0];
 
   private final ServerSocket listener = new ServerSocket(0, 8, InetAddress.getLoopbackAddress());
@@ -61,7 +62,7 @@ final class ClientTest {
     }
   }
 
-  private static void check(Object got, Object want) {
+  static void check(Object got, Object want) {
     if (!want.equals(got)) {
       throw new AssertionError("got " + got + ", want " + want);
     }
@@ -143,6 +144,20 @@ final class ClientTest {
   void testAFrozenAgentHoldsNoReplyPastItsCutoff() throws Exception {
     checkReply(held(Duration.ofSeconds(1), Duration.ZERO), "base", "late", "held");
     expect(Frame.RETURN);
+  }
+
+  void testAFrozenAgentHoldsNoJoinPastTheCutoffWhileBaselineRuns() throws Exception {
+    begin(ClientTest::call);
+    startPlan(Duration.ofMillis(500), Duration.ZERO);
+    check(expect(Frame.RETURN).integer(), 7L);
+  }
+
+  void testARunInsideAPlanIsExcluded() throws Exception {
+    CompletableFuture<Result<String>> inner = new CompletableFuture<>();
+    begin(scope -> "" + inner.complete(
+        client.run(new Request("inner"), () -> CompletableFuture.completedFuture("base"), Map.of()).join()));
+    startPlan(PATIENCE, Duration.ZERO);
+    checkReply(inner, "base", "excluded", "");
   }
 
   void testAFrozenAgentHoldsNoReplyPastItsLongestWait() throws Exception {
@@ -258,7 +273,7 @@ final class ClientTest {
     expect(Frame.END);
   }
 
-  private static HttpServer ledger(int port, BlockingQueue<String> bodies, String... firstAnswers) throws IOException {
+  static HttpServer ledger(int port, BlockingQueue<String> bodies, String... firstAnswers) throws IOException {
     Deque<String> answers = new ArrayDeque<>(List.of(firstAnswers));
     HttpServer server = HttpServer.create(new InetSocketAddress("127.0.0.1", port), 0);
     server.createContext("/v1/outcomes", exchange -> {
@@ -293,7 +308,7 @@ final class ClientTest {
     BlockingQueue<String> bodies = new LinkedBlockingQueue<>();
     HttpServer server = ledger(0, bodies);
     try (EbbClient recorder = new EbbClient("127.0.0.1:" + server.getAddress().getPort())) {
-      Collections.nCopies(20_000, "t").forEach(token -> recorder.record(token, 1));
+      IntStream.range(0, 20_000).forEach(token -> recorder.record("t" + token, 1));
       long began = System.nanoTime();
       int left = 20 - bodies.drainTo(new ArrayDeque<>());
       for (int batch = 0; batch < left; batch++) {
@@ -323,11 +338,12 @@ final class ClientTest {
     check(new ProcessBuilder(java, "-cp", classes, getClass().getName(), agent).start().waitFor(), 0);
     BlockingQueue<String> bodies = new LinkedBlockingQueue<>();
     HttpServer server = ledger(listener.getLocalPort(), bodies);
+    Outcomes next = new Outcomes(new Agent(agent), SpoolFolder.fromEnvironment());
     try {
-      new Outcomes(new Agent(agent)).sendSavedSoon();
       String sent = bodies.poll(PATIENCE.toSeconds(), TimeUnit.SECONDS);
       check(sent, "{\"outcomes\":[{\"token\":\"early\",\"outcome\":1.0},{\"token\":\"last\",\"outcome\":1.0}]}");
     } finally {
+      next.close();
       server.stop(0);
     }
   }

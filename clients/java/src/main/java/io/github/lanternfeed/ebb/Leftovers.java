@@ -1,0 +1,146 @@
+package io.github.lanternfeed.ebb;
+
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+
+/** Sends the outcomes that other processes have left in the spool's folder, on a thread of its own. */
+final class Leftovers {
+  /** Batches are spaced, so that a backlog does not crowd out baseline. */
+  private static final long MILLIS_A_BATCH = 100;
+  private static final long LOOK_EVERY_SECONDS = 10;
+
+  private final SpoolFolder folder;
+  private final Predicate<List<Outcome>> sendWhole;
+  /** The files that were there when this client began, and the earliest of their values. */
+  private final Set<Path> earlierFiles = new HashSet<>();
+  private final Map<String, Outcome> earliest = new ConcurrentHashMap<>();
+  private final CountDownLatch known = new CountDownLatch(1);
+  private final CountDownLatch tried = new CountDownLatch(1);
+  private final Semaphore lookNow = new Semaphore(0);
+  private volatile boolean closed;
+
+  Leftovers(SpoolFolder folder, Predicate<List<Outcome>> sendWhole) {
+    this.folder = folder;
+    this.sendWhole = sendWhole;
+  }
+
+  /** Keeps an outcome from overtaking an earlier process's value for it. */
+  Outcome firstValue(Outcome outcome) {
+    Outcome other = earliest.getOrDefault(outcome.key(), outcome);
+    return other.micros() <= outcome.micros() ? other : outcome;
+  }
+
+  void awaitKnown(long nanos) throws InterruptedException {
+    if (!known.await(nanos, TimeUnit.NANOSECONDS)) {
+      known.countDown(); // Nobody waits twice for a disk that hangs.
+    }
+  }
+
+  void awaitTried(long nanos) throws InterruptedException {
+    tried.await(nanos, TimeUnit.NANOSECONDS);
+  }
+
+  void lookSoon() {
+    lookNow.release();
+  }
+
+  void close() {
+    closed = true;
+    lookSoon();
+  }
+
+  void keepLooking() {
+    learn();
+    try {
+      for (long retry = 1; !closed; lookNow.drainPermits()) {
+        boolean noneLeft = sendAll();
+        tried.countDown();
+        lookNow.tryAcquire(noneLeft ? LOOK_EVERY_SECONDS : retry, TimeUnit.SECONDS);
+        retry = noneLeft ? 1 : Math.min(2 * retry, LOOK_EVERY_SECONDS);
+      }
+    } catch (InterruptedException ignored) {
+      // Only a host that unloads the client interrupts its threads.
+    }
+  }
+
+  private void learn() {
+    for (Path path : files()) {
+      earlierFiles.add(path);
+      try (SpoolFile file = earliest.size() < Outcomes.MOST_WAITING ? SpoolFile.open(path) : null) {
+        if (file != null) {
+          parse(file.lines()).forEach(outcome -> earliest.put(outcome.key(), firstValue(outcome)));
+        }
+      } catch (IOException ignored) {
+        // Sending it reports that.
+      }
+    }
+    known.countDown();
+  }
+
+  private static List<Outcome> parse(List<String> lines) {
+    return lines.stream().map(Outcome::parse).flatMap(Optional::stream).toList();
+  }
+
+  private List<Path> files() {
+    try {
+      return folder.files();
+    } catch (IOException error) {
+      if (known.getCount() > 0) {
+        Background.LOG.log(Level.ERROR, "ebb: cannot look for saved outcomes in EBB_SPOOL: " + error);
+      }
+      return List.of();
+    }
+  }
+
+  /** Tries each file once, and returns whether none is left. One stays until the ledger has answered for all of it. */
+  private boolean sendAll() throws InterruptedException {
+    boolean left = false;
+    List<Path> paths = files();
+    for (Path path : paths) {
+      try (SpoolFile file = SpoolFile.open(path)) {
+        left |= file != null && file.claim() && !send(file);
+      } catch (NoSuchFileException ignored) {
+        // Another process has sent it.
+      } catch (IOException error) {
+        Background.LOG.log(Level.ERROR, "ebb: cannot send the outcomes in {0}: {1}", path, error);
+      }
+    }
+    if (Collections.disjoint(earlierFiles, paths)) {
+      earliest.clear();
+    }
+    return !left;
+  }
+
+  private boolean send(SpoolFile file) throws IOException, InterruptedException {
+    List<String> lines = file.lines();
+    List<Outcome> outcomes = parse(lines);
+    if (outcomes.size() < lines.size()) {
+      int damaged = lines.size() - outcomes.size();
+      Background.LOG.log(Level.ERROR, "ebb: {0} outcomes in {1} are damaged, and lost", damaged, file.path());
+    }
+    boolean whole = true;
+    for (int at = 0; at < outcomes.size(); at += Outcomes.BATCH) {
+      List<Outcome> batch = outcomes.subList(at, Math.min(at + Outcomes.BATCH, outcomes.size()));
+      whole &= !closed && sendWhole.test(batch);
+      Thread.sleep(MILLIS_A_BATCH * batch.size() / Outcomes.BATCH);
+    }
+    if (whole) {
+      Files.deleteIfExists(file.path());
+    }
+    return whole;
+  }
+}

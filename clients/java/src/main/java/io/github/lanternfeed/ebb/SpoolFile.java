@@ -1,0 +1,99 @@
+package io.github.lanternfeed.ebb;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileAttribute;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** An open spool file. A process locks a file while it writes or sends it, so any other file is left over. */
+final class SpoolFile implements Closeable {
+  /** Closing any channel to a file ends the process's lock on it, so none is opened twice. */
+  private static final Set<Path> OPEN = ConcurrentHashMap.newKeySet();
+
+  private final Path path;
+  private FileChannel channel;
+
+  private SpoolFile(Path path) {
+    this.path = path;
+  }
+
+  /** Makes a file, which gets its name once it is locked. */
+  static SpoolFile create(Path path, FileAttribute<?>... attributes) throws IOException {
+    OPEN.add(path.getFileName());
+    SpoolFile file = new SpoolFile(path);
+    Path part = path.resolveSibling(path.getFileName().toString().concat(".part"));
+    try {
+      Set<StandardOpenOption> anew = Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+      file.channel = FileChannel.open(part, anew, attributes);
+      file.claim();
+      Files.move(part, path);
+      return file;
+    } catch (IOException error) {
+      file.close();
+      throw error;
+    }
+  }
+
+  /** Returns null if this process has the file open already. */
+  static SpoolFile open(Path path) throws IOException {
+    if (!OPEN.add(path.getFileName())) {
+      return null;
+    }
+    SpoolFile file = new SpoolFile(path);
+    try {
+      file.channel =
+          FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE, LinkOption.NOFOLLOW_LINKS);
+      return file;
+    } catch (IOException error) {
+      file.close();
+      throw error;
+    }
+  }
+
+  Path path() {
+    return path;
+  }
+
+  /** Returns whether the file is left over, and if so keeps other processes from sending it. */
+  boolean claim() throws IOException {
+    try {
+      return channel.tryLock() != null;
+    } catch (OverlappingFileLockException byAnotherClassLoader) {
+      return false;
+    }
+  }
+
+  List<String> lines() throws IOException {
+    String text = new String(Channels.newInputStream(channel).readAllBytes(), StandardCharsets.ISO_8859_1);
+    return text.substring(0, text.lastIndexOf('\n') + 1).lines().toList(); // A kill may cut a line.
+  }
+
+  void append(CharSequence lines) throws IOException {
+    ByteBuffer bytes = ByteBuffer.wrap(lines.toString().getBytes(StandardCharsets.US_ASCII));
+    while (bytes.hasRemaining()) {
+      channel.write(bytes);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    try {
+      if (channel != null) {
+        channel.close();
+      }
+    } finally {
+      OPEN.remove(path.getFileName());
+    }
+  }
+}

@@ -1,0 +1,163 @@
+package io.github.lanternfeed.ebb;
+
+import static io.github.lanternfeed.ebb.ClientTest.PATIENCE;
+import static io.github.lanternfeed.ebb.ClientTest.check;
+
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.lang.reflect.Method;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+
+/** Tests of the way from {@code record} to the ledger. Each has a spool of its own. */
+final class OutcomesTest {
+  private final BlockingQueue<String> bodies = new LinkedBlockingQueue<>();
+  private final Path folder;
+  private HttpServer ledger;
+  private Outcomes outcomes;
+
+  private OutcomesTest(Path folder) throws IOException {
+    this.folder = Files.createDirectory(folder);
+  }
+
+  public static void main(String[] args) throws Exception {
+    System.setProperty("java.util.concurrent.ForkJoinPool.common.parallelism", "3");
+    for (Method method : OutcomesTest.class.getDeclaredMethods()) {
+      if (method.getName().startsWith("test")) {
+        new OutcomesTest(Path.of(args[0], method.getName())).run(method);
+      }
+    }
+  }
+
+  private void run(Method test) throws Exception {
+    try {
+      test.invoke(this);
+      if (outcomes != null) {
+        outcomes.close();
+      }
+      System.out.println("ok " + test.getName());
+    } finally {
+      Optional.ofNullable(ledger).ifPresent(server -> server.stop(0));
+    }
+  }
+
+  private String startLedger(String... firstAnswers) throws IOException {
+    ledger = ClientTest.ledger(0, bodies, firstAnswers);
+    return "127.0.0.1:" + ledger.getAddress().getPort();
+  }
+
+  private void start(String... firstAnswers) throws IOException {
+    outcomes = new Outcomes(new Agent(startLedger(firstAnswers)), new SpoolFolder(folder, true));
+  }
+
+  private void expect(String... objects) throws InterruptedException {
+    check(bodies.poll(PATIENCE.toSeconds(), TimeUnit.SECONDS), "{\"outcomes\":[" + String.join(",", objects) + "]}");
+  }
+
+  private static String one(String token) {
+    return "{\"token\":\"" + token + "\",\"outcome\":1.0}";
+  }
+
+  void testTheSpoolFileOf04IsSentWholeToAnotherAddressUntilItIsTaken() throws Exception {
+    Path old = Path.of("../testdata/spool-0.4/127_0_0_1_7440-13702810253941677996.jsonl");
+    Files.copy(old, folder.resolve(old.getFileName()));
+    start("away");
+    for (int tries = 0; tries < 2; tries++) {
+      expect(Files.readAllLines(old).toArray(String[]::new));
+    }
+  }
+
+  void testALaterValueDoesNotOvertakeOneThatIsToBeSentAgain() throws Exception {
+    start("away");
+    outcomes.add("t", "", 1);
+    expect(one("t"));
+    outcomes.add("t", "", 2);
+    expect(one("t"));
+  }
+
+  void testADamagedOrCutLineCostsOnlyItself() throws Exception {
+    Files.writeString(folder.resolve("1-a.outcomes"), "1 " + one("a") + "\n2 " + one("\0") + "\n3 " + one("b") + "\n4");
+    start();
+    expect(one("a"), one("b"));
+  }
+
+  void testANameThatIsTakenInTheTemporaryFolderIsPassedOver() throws Exception {
+    Path planted = Files.createDirectory(folder.resolve("planted"));
+    Files.writeString(planted.resolve("1-a.outcomes"), "1 " + one("planted") + "\n");
+    SpoolFolder usual = new SpoolFolder(Files.createSymbolicLink(folder.resolve("usual"), planted), false);
+    try (SpoolFile left = usual.newFile()) {
+      check(new ProcessBuilder("mkfifo", folder + "/usual.1/0-a.outcomes").start().waitFor(), 0);
+      left.append("1 " + one("own") + "\n");
+    }
+    outcomes = new Outcomes(new Agent(startLedger()), usual);
+    expect(one("own"));
+  }
+
+  void testOutcomesAreSentWhileTheCommonPoolIsTaken() throws Exception {
+    Semaphore mayEnd = new Semaphore(0);
+    for (int thread = 0; thread < ForkJoinPool.getCommonPoolParallelism(); thread++) {
+      ForkJoinPool.commonPool().execute(mayEnd::acquireUninterruptibly);
+    }
+    start();
+    outcomes.add("t", "", 1);
+    check(outcomes.flush(PATIENCE), true);
+    mayEnd.release(ForkJoinPool.getCommonPoolParallelism());
+  }
+
+  void testADiskThatHangsAndThenFailsHoldsUpNoRecordAndIsUsedAgain() throws Exception {
+    CompletableFuture<Void> hang = new CompletableFuture<>();
+    Semaphore failures = new Semaphore(1);
+    Collection<Outcome> waiting = new ConcurrentLinkedQueue<>();
+    Spool spool = new Spool(() -> {
+      hang.join();
+      if (failures.tryAcquire()) {
+        throw new IOException("full");
+      }
+      return new SpoolFolder(folder, true).newFile();
+    }, waiting);
+    long giveUp = System.nanoTime() + PATIENCE.toNanos();
+    for (int token = 0; token < 1000; token++) {
+      Outcome outcome = Outcome.of("t" + token, "", 1);
+      waiting.add(outcome);
+      spool.keep(outcome);
+    }
+    hang.complete(null);
+    Optional<Path> file = Optional.empty();
+    while (file.isEmpty() && giveUp - System.nanoTime() > 0) {
+      file = spool.settle();
+    }
+    check(Files.readAllLines(file.orElseThrow()).stream().distinct().count(), 1000L);
+  }
+
+  /** A service whose shutdown hook outlasts the client's. */
+  static final class Draining {
+    public static void main(String[] args) {
+      EbbClient client = new EbbClient(args[0]);
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(300));
+        client.record("drained", 1);
+        client.close();
+      }));
+    }
+  }
+
+  void testCloseSendsWhatIsRecordedWhileTheJvmExits() throws Exception {
+    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    String classes = System.getProperty("java.class.path");
+    ProcessBuilder service = new ProcessBuilder(List.of(java, "-cp", classes, Draining.class.getName(), startLedger()));
+    service.environment().put("EBB_SPOOL", folder.toString());
+    check(service.start().waitFor(), 0);
+    expect(one("drained"));
+  }
+}

@@ -1,0 +1,127 @@
+"""The folder of spool files. A process locks a file while it writes or sends it, so any other file is left over."""
+
+import contextlib
+import itertools
+import os
+import re
+import stat
+import sys
+import tempfile
+import time
+from collections.abc import Iterator
+
+from ._guest import PerProcess
+
+if sys.platform == "win32":
+    import msvcrt
+
+    _PLAINLY, _OPEN_TO_ALL = os.O_BINARY, 0
+
+    def _user() -> int:
+        return 0
+
+    def _lock(fd: int) -> None:
+        msvcrt.locking(fd, msvcrt.LK_NBLCK, 1)
+else:
+    _PLAINLY, _OPEN_TO_ALL = os.O_NOFOLLOW | os.O_NONBLOCK, stat.S_IWOTH
+    _user = os.geteuid
+
+    def _lock(fd: int) -> None:
+        os.lockf(fd, os.F_TLOCK, 0)  # It is Java's kind of lock too, and a child does not inherit it.
+
+
+# The second and third kinds are those of 0.4, from Python and from Java.
+_SPOOL_FILE = re.compile(r"\d+-[0-9a-f]+\.outcomes|[0-9a-f]{16}-\w{8}\.json|\w+_\d+-\d+\.jsonl")
+# Closing any descriptor of a file ends the process's lock on it, so none is opened twice.
+_open: PerProcess[dict[str, "File"]] = PerProcess(dict)
+
+
+class File:
+    """An open spool file. It raises BlockingIOError if this process has it open already."""
+
+    def __init__(self, path: str, *, new: bool = False) -> None:
+        self.path, self._fd = path, -1
+        if _open.get().setdefault(os.path.basename(path), self) is not self:
+            raise BlockingIOError
+        try:
+            if new:  # It gets its name once it is locked.
+                self._fd = os.open(path + ".part", os.O_WRONLY | os.O_CREAT | os.O_EXCL | _PLAINLY, 0o600)
+                _lock(self._fd)
+                os.rename(path + ".part", path)
+            else:
+                self._fd = os.open(path, os.O_RDWR | _PLAINLY)
+        except BaseException:
+            self.close()
+            raise
+
+    def claim(self) -> bool:
+        """Reports whether the file is left over, and if so keeps other processes from sending it."""
+        try:
+            _lock(self._fd)
+        except (BlockingIOError, PermissionError):
+            return False
+        return True
+
+    def read(self) -> bytes:
+        with open(self._fd, "rb", buffering=0, closefd=False) as file:
+            return file.readall()
+
+    def append(self, data: bytes) -> None:
+        while data:
+            data = data[os.write(self._fd, data) :]
+
+    def delete(self) -> None:
+        with contextlib.suppress(FileNotFoundError):
+            os.unlink(self.path)
+
+    def close(self) -> None:
+        with contextlib.suppress(OSError):
+            os.close(self._fd)
+        _open.get().pop(os.path.basename(self.path), None)
+
+
+class Folder:
+    """EBB_SPOOL, or else one that is private to the user in the temporary folder."""
+
+    def __init__(self) -> None:
+        self._stated = bool(os.environ.get("EBB_SPOOL"))
+        self._path = os.path.abspath(os.environ.get("EBB_SPOOL") or f"{_temporary()}/ebb-outcomes-")
+
+    def _places(self, *, make: bool = False) -> Iterator[str]:
+        if self._stated:
+            if make:
+                os.makedirs(self._path, 0o700, exist_ok=True)
+            yield self._path
+            return
+        for taken in itertools.count():  # Any user can take a name there.
+            path = f"{self._path}{_user()}" + (f".{taken}" if taken else "")
+            if make:
+                with contextlib.suppress(FileExistsError):
+                    os.mkdir(path, 0o700)
+            if stat.S_ISDIR((found := os.lstat(path)).st_mode) and found.st_uid == _user():
+                yield path
+
+    def new_file(self) -> File:
+        name = f"{time.time_ns() // 1000}-{os.urandom(8).hex()}.outcomes"
+        return File(os.path.join(next(self._places(make=True)), name), new=True)
+
+    def files(self) -> list[str]:
+        """Lists the files, oldest first. Where anyone may write, it takes only this user's."""
+        found = []
+        with contextlib.suppress(FileNotFoundError):
+            for place in self._places():
+                public = os.stat(place).st_mode & _OPEN_TO_ALL
+                for name in filter(_SPOOL_FILE.fullmatch, os.listdir(place)):
+                    with contextlib.suppress(FileNotFoundError):
+                        file = os.lstat(path := os.path.join(place, name))
+                        if stat.S_ISREG(file.st_mode) and (file.st_uid == _user() or not public):
+                            found.append((file.st_mtime_ns, path))
+        return [path for _, path in sorted(found)]
+
+
+def _temporary() -> str:
+    """Is not for a background thread: a fork would leave tempfile's lock held for ever in the child."""
+    try:
+        return tempfile.gettempdir()
+    except OSError:  # None can be written. The first outcome logs that.
+        return "/tmp"

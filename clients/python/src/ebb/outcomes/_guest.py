@@ -1,0 +1,73 @@
+"""What a library needs in a process that is not its own, which may fork at any moment and without telling it."""
+
+import codecs
+import contextlib
+import contextvars
+import logging
+import os
+import sys
+import threading
+from collections.abc import Callable
+from typing import Generic, TypeVar
+
+T = TypeVar("T")
+
+# Background threads must import nothing: a fork during an import leaves that module locked for ever in the child.
+# Sockets would import this codec when they first connect.
+codecs.lookup("idna")
+
+
+class PerProcess(Generic[T]):
+    """A value that each process makes for itself. uWSGI forks without running Python's hooks, so this uses none."""
+
+    def __init__(self, make: Callable[[], T]) -> None:
+        self._make = make
+        self._made: dict[int, T] = {}
+
+    def get(self) -> T:
+        if (own := self.peek()) is None:
+            own = self._made.setdefault(os.getpid(), self._make())
+            for ancestor in self._made.keys() - {os.getpid()}:  # A descendant could get its id.
+                self._made.pop(ancestor, None)
+        return own
+
+    def peek(self) -> T | None:
+        return self._made.get(os.getpid())
+
+
+def start(name: str, code: Callable[[], object]) -> bool:
+    """Starts a background thread, unless threads have run out or Python is ending."""
+    try:
+        threading.Thread(target=contextvars.Context().run, args=(code,), name=name, daemon=True).start()
+    except RuntimeError:
+        return False
+    return True
+
+
+def will_fork_unsafely() -> bool:
+    """Reports whether this is uWSGI before its fork, whose workers hang if a thread has the interpreter just then."""
+    worker_id = getattr(sys.modules.get("uwsgi"), "worker_id", None)
+    return worker_id is not None and worker_id() == 0
+
+
+_logger = logging.getLogger("ebb")
+_logging = PerProcess(threading.RLock)
+
+
+def log(level: int, message: str, *values: object) -> None:
+    """Logs while no fork can happen, since that would leave the log's stream locked for ever in the child."""
+    lock = _logging.get()
+    try:
+        lock.acquire(timeout=0.1)  # A log that hangs must not hold up a fork, or another thread, for long.
+        _logger.log(level, message, *values, stacklevel=2)
+    finally:
+        _let_go()
+
+
+def _let_go() -> None:
+    with contextlib.suppress(RuntimeError):  # It was not had in time.
+        _logging.get().release()
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(before=lambda: _logging.get().acquire(timeout=1), after_in_parent=_let_go)

@@ -1,0 +1,84 @@
+"""The outcomes that other processes have left in the spool's folder."""
+
+import contextlib
+import itertools
+import logging
+import threading
+import time
+from collections.abc import Callable, Iterator
+
+from ._folder import File, Folder
+from ._guest import log
+from ._outcome import Outcome, parse
+
+BATCH = 1000
+_BETWEEN_BATCHES = 0.1  # seconds, so that a backlog does not crowd out baseline
+_MOST_KNOWN = 100 * BATCH
+
+
+class Leftovers:
+    def __init__(self, folder: Folder) -> None:
+        self._folder = folder
+        self._earlier_files: set[str] = set()  # were there when this process began
+        self._earliest: dict[bytes, Outcome] = {}  # of their values
+        self.known = threading.Event()
+        self.tried = threading.Event()
+
+    def first_value(self, outcome: Outcome) -> Outcome:
+        """Keeps an outcome from overtaking an earlier process's value for it."""
+        known = self._earliest.get(outcome.key, outcome)
+        return known if known.microseconds <= outcome.microseconds else outcome
+
+    def learn(self) -> None:
+        for path in self._files():
+            self._earlier_files.add(path)
+            with contextlib.suppress(OSError), contextlib.closing(File(path)) as file:  # `send` reports errors.
+                for outcome in itertools.islice(parse(file.read()), _MOST_KNOWN - len(self._earliest)):
+                    self._earliest[outcome.key] = self.first_value(outcome)
+            if len(self._earliest) == _MOST_KNOWN:
+                break
+        self.known.set()
+
+    def send(self, send_whole: Callable[[list[Outcome]], bool]) -> bool:
+        """Tries each file once, and reports whether none is left. One stays until the ledger has answered for all."""
+        left = False
+        for path in (paths := self._files()):
+            try:
+                with contextlib.closing(File(path)) as file:
+                    left |= file.claim() and not _send_file(file, send_whole)
+            except (FileNotFoundError, BlockingIOError):  # It has been sent, or is this process's.
+                pass
+            except OSError as error:
+                log(logging.ERROR, "ebb: cannot send the outcomes in %s: %r", path, error)
+        if self._earlier_files.isdisjoint(paths):
+            self._earliest = {}
+        self.tried.set()
+        return not left
+
+    def _files(self) -> list[str]:
+        try:
+            return self._folder.files()
+        except OSError as error:
+            if not self.known.is_set():
+                log(logging.ERROR, "ebb: cannot look for saved outcomes in EBB_SPOOL: %s", error)
+            return []
+
+
+def _send_file(file: File, send_whole: Callable[[list[Outcome]], bool]) -> bool:
+    whole = True
+    for batch in _batches(file):
+        whole &= send_whole(batch)
+        time.sleep(_BETWEEN_BATCHES * len(batch) / BATCH)
+    if whole:
+        file.delete()
+    return whole
+
+
+def _batches(file: File) -> Iterator[list[Outcome]]:
+    saved = file.read()
+    outcomes, unread = parse(saved), saved.count(b"\n")
+    while batch := list(itertools.islice(outcomes, BATCH)):
+        unread -= len(batch)
+        yield batch
+    if unread > 0:
+        log(logging.ERROR, "ebb: %d outcomes in %s are damaged, and lost", unread, file.path)

@@ -1,0 +1,174 @@
+"""One process's outcomes, from `record` until the ledger has answered for them."""
+
+import logging
+import math
+import threading
+import time
+import weakref
+from collections import deque
+
+from ._folder import Folder
+from ._guest import log, start
+from ._ledger import ANSWER_WITHIN, Ledger
+from ._leftovers import BATCH, Leftovers
+from ._outcome import Outcome
+from ._spool import Spool
+
+MOST_WAITING = 100 * BATCH
+_GATHER = 0.1  # seconds for which a batch fills, and the most between two of a backlog
+_EARN_A_BATCH = BATCH // 4  # new outcomes, so that a backlog goes four times as fast as they come
+_RETRY = 1.0  # seconds between tries
+_LOOK_EVERY = 10.0  # seconds between looks for what other processes have left
+_DISK_WITHIN = 1.0  # seconds after which sending, closing and ending go on without the disk
+
+
+class Sender:
+    def __init__(self, ledger: Ledger, folder: Folder) -> None:
+        self.acknowledged = self.refused = self.dropped = 0
+        self._ledger = ledger
+        # A caller takes the lock itself: a signal's handler that raises can leave a Condition's held.
+        self._lock = threading.RLock()
+        self._changed = threading.Condition(self._lock)
+        self._waiting: dict[bytes, Outcome] = {}  # the first value of each
+        # One that is to be sent again never holds up a new one.
+        self._new: deque[Outcome] = deque()
+        self._again: deque[tuple[float, Outcome]] = deque()  # each with the time when it is due
+        self._spool, self._leftovers = Spool(folder, self._waiting), Leftovers(folder)
+        self._sending, self._closed = threading.Lock(), False
+        self._since_batch = 0  # outcomes recorded
+        self._hurry_until = 0.0
+        self._looking, self._look_now = threading.Lock(), threading.Event()
+
+    def record(self, outcome: Outcome) -> None:
+        with self._lock:
+            if outcome.key in self._waiting:
+                return
+            self._since_batch += 1
+            if self._since_batch == _EARN_A_BATCH:
+                self._changed.notify_all()
+            if len(self._waiting) >= MOST_WAITING:
+                self.dropped += 1
+                if self.dropped % BATCH == 1:
+                    self._log_dropped()
+                return
+            self._new.append(outcome)
+            self._waiting[outcome.key] = outcome
+        self._spool.keep(outcome)
+        if not self._sending.locked():
+            if not self._looking.locked():
+                self.look_for_leftovers()
+            start("ebb-outcomes", self._send_all)  # If it cannot, the next record or the exit sends it.
+
+    def _log_dropped(self) -> None:
+        log(logging.ERROR, "ebb: %d outcomes were dropped, since %d awaited the ledger", self.dropped, MOST_WAITING)
+
+    def look_for_leftovers(self) -> None:
+        if not self._looking.acquire(blocking=False):
+            self._look_now.set()
+            return
+        sender, look_now = weakref.ref(self), self._look_now
+        if not start("ebb-outcomes", lambda: _keep_looking(sender, look_now)):
+            self._looking.release()
+
+    def close(self, timeout: float) -> bool:
+        answered = self._await_ledger(timeout)
+        self._closed = True
+        self._look_now.set()
+        self._spool.settle(min(max(timeout, 0), _DISK_WITHIN))
+        return answered and not self.dropped
+
+    def finish(self, patience: float) -> None:
+        """Runs when the process has nothing else left to do. Its spool may end with its container."""
+        give_up = time.monotonic() + patience
+        with self._lock:
+            self._hurry(patience)
+        self._send_all(give_up)
+        self._await_ledger(give_up - time.monotonic())
+        saved_in, left = self._spool.settle(_DISK_WITHIN), len(self._waiting)
+        if left and saved_in:
+            log(logging.WARNING, "ebb: leaving %d outcomes in %s, for the next process to send", left, saved_in)
+        elif left:
+            log(logging.ERROR, "ebb: ending with %d outcomes that could be neither sent nor saved", left)
+        if self.dropped:
+            self._log_dropped()
+
+    def _await_ledger(self, timeout: float) -> bool:
+        leftovers_due = time.monotonic() + min(timeout, _DISK_WITHIN)
+        with self._lock:
+            self._hurry(timeout)
+            answered = self._changed.wait_for(lambda: not self._waiting, max(timeout, 0))
+        if self._looking.locked():  # Or processes that are all brief would never send any.
+            self._leftovers.tried.wait(max(leftovers_due - time.monotonic(), 0))
+        return answered
+
+    def _hurry(self, seconds: float) -> None:
+        """Lifts the pace for someone who waits for the present backlog. The lock must be held."""
+        if self._waiting:
+            self._hurry_until = time.monotonic() + seconds
+            self._changed.notify_all()
+
+    def _take_batch(self, *, backlog: bool) -> list[Outcome]:
+        """Lets a batch fill, and spaces those of a backlog so that it does not crowd out baseline."""
+
+        def is_due() -> bool:
+            hurried = time.monotonic() < self._hurry_until
+            if backlog:
+                return hurried or self._since_batch >= _EARN_A_BATCH
+            return len(self._new) >= (1 if hurried else BATCH)
+
+        with self._lock:
+            self._changed.wait_for(is_due, _GATHER)
+            self._since_batch, now = 0, time.monotonic()
+            batch = [self._new.popleft() for _ in range(min(len(self._new), BATCH))]
+            while self._again and self._again[0][0] <= now and len(batch) < BATCH:
+                batch.append(self._again.popleft()[1])
+            return batch
+
+    def _send_all(self, give_up: float = math.inf) -> None:
+        while self._waiting and time.monotonic() < give_up and self._sending.acquire(blocking=False):
+            try:
+                self._send_batches(give_up)
+            finally:
+                self._sending.release()
+
+    def _send_batches(self, give_up: float) -> None:
+        if self._looking.locked():
+            self._leftovers.known.wait(_DISK_WITHIN)
+        backlog = False
+        while self._waiting and (left := give_up - time.monotonic()) > 0:
+            batch = self._take_batch(backlog=backlog)
+            again = set(self._send(batch, min(left, ANSWER_WITHIN)) if batch else ())
+            backlog, due = len(batch) == BATCH, time.monotonic() + _RETRY
+            with self._lock:
+                for place, outcome in enumerate(batch):
+                    if place in again:
+                        self._again.append((due, outcome))
+                    else:
+                        self._waiting.pop(outcome.key, None)
+                self._changed.notify_all()
+                if not self._waiting:
+                    self._hurry_until = 0.0
+            if again and len(again) == len(batch):
+                time.sleep(min(_RETRY, left))
+
+    def _send(self, batch: list[Outcome], timeout: float = ANSWER_WITHIN) -> list[int]:
+        answer = self._ledger.send([self._leftovers.first_value(outcome) for outcome in batch], timeout)
+        with self._lock:
+            self.acknowledged += answer.acknowledged
+            self.refused += answer.refused
+        return answer.again
+
+    def _look(self) -> bool:
+        if not self._leftovers.known.is_set():
+            self._leftovers.learn()
+        return self._leftovers.send(lambda batch: not self._send(batch))
+
+
+def _keep_looking(owner: "weakref.ref[Sender]", look_now: threading.Event) -> None:
+    """Ends once its Sender is closed, or no longer in use."""
+    retry = _RETRY
+    while (sender := owner()) and not sender._closed:
+        look_now.clear()
+        pause, retry = (_LOOK_EVERY, _RETRY) if sender._look() else (retry, min(2 * retry, _LOOK_EVERY))
+        del sender
+        look_now.wait(pause)
