@@ -1573,9 +1573,13 @@ type StoreReport struct {
 	// Each plan's slowest read.
 	Reads *Sketch `protobuf:"bytes,7,opt,name=reads,proto3" json:"reads,omitempty"`
 	// The endpoints whose baselines read the store.
-	Endpoints     []string `protobuf:"bytes,8,rep,name=endpoints,proto3" json:"endpoints,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Endpoints []string `protobuf:"bytes,8,rep,name=endpoints,proto3" json:"endpoints,omitempty"`
+	// A sample of those baselines, by endpoint.
+	Trips []*StoreTrips `protobuf:"bytes,9,rep,name=trips,proto3" json:"trips,omitempty"`
+	// The quickest read in that sample, or 0.
+	QuickestBaselineNs int64 `protobuf:"varint,10,opt,name=quickest_baseline_ns,json=quickestBaselineNs,proto3" json:"quickest_baseline_ns,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *StoreReport) Reset() {
@@ -1664,6 +1668,82 @@ func (x *StoreReport) GetEndpoints() []string {
 	return nil
 }
 
+func (x *StoreReport) GetTrips() []*StoreTrips {
+	if x != nil {
+		return x.Trips
+	}
+	return nil
+}
+
+func (x *StoreReport) GetQuickestBaselineNs() int64 {
+	if x != nil {
+		return x.QuickestBaselineNs
+	}
+	return 0
+}
+
+// StoreTrips sums the round trips that some baselines made one after another, to any stores.
+type StoreTrips struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Endpoint string                 `protobuf:"bytes,1,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
+	Sum      float64                `protobuf:"fixed64,2,opt,name=sum,proto3" json:"sum,omitempty"`
+	// The sum of each baseline's square.
+	Squares       float64 `protobuf:"fixed64,3,opt,name=squares,proto3" json:"squares,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreTrips) Reset() {
+	*x = StoreTrips{}
+	mi := &file_ebb_v1_report_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreTrips) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreTrips) ProtoMessage() {}
+
+func (x *StoreTrips) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_report_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreTrips.ProtoReflect.Descriptor instead.
+func (*StoreTrips) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *StoreTrips) GetEndpoint() string {
+	if x != nil {
+		return x.Endpoint
+	}
+	return ""
+}
+
+func (x *StoreTrips) GetSum() float64 {
+	if x != nil {
+		return x.Sum
+	}
+	return 0
+}
+
+func (x *StoreTrips) GetSquares() float64 {
+	if x != nil {
+		return x.Squares
+	}
+	return 0
+}
+
 type PoolReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1678,7 +1758,7 @@ type PoolReport struct {
 
 func (x *PoolReport) Reset() {
 	*x = PoolReport{}
-	mi := &file_ebb_v1_report_proto_msgTypes[19]
+	mi := &file_ebb_v1_report_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1690,7 +1770,7 @@ func (x *PoolReport) String() string {
 func (*PoolReport) ProtoMessage() {}
 
 func (x *PoolReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[19]
+	mi := &file_ebb_v1_report_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1703,7 +1783,7 @@ func (x *PoolReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolReport.ProtoReflect.Descriptor instead.
 func (*PoolReport) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{19}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PoolReport) GetName() string {
@@ -1744,7 +1824,7 @@ type ShardUse struct {
 
 func (x *ShardUse) Reset() {
 	*x = ShardUse{}
-	mi := &file_ebb_v1_report_proto_msgTypes[20]
+	mi := &file_ebb_v1_report_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1756,7 +1836,7 @@ func (x *ShardUse) String() string {
 func (*ShardUse) ProtoMessage() {}
 
 func (x *ShardUse) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[20]
+	mi := &file_ebb_v1_report_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1769,7 +1849,7 @@ func (x *ShardUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardUse.ProtoReflect.Descriptor instead.
 func (*ShardUse) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{20}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ShardUse) GetName() string {
@@ -1803,7 +1883,7 @@ type ZoneReport struct {
 
 func (x *ZoneReport) Reset() {
 	*x = ZoneReport{}
-	mi := &file_ebb_v1_report_proto_msgTypes[21]
+	mi := &file_ebb_v1_report_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1815,7 +1895,7 @@ func (x *ZoneReport) String() string {
 func (*ZoneReport) ProtoMessage() {}
 
 func (x *ZoneReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[21]
+	mi := &file_ebb_v1_report_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1828,7 +1908,7 @@ func (x *ZoneReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ZoneReport.ProtoReflect.Descriptor instead.
 func (*ZoneReport) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{21}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ZoneReport) GetName() string {
@@ -1885,7 +1965,7 @@ type CellRequests struct {
 
 func (x *CellRequests) Reset() {
 	*x = CellRequests{}
-	mi := &file_ebb_v1_report_proto_msgTypes[22]
+	mi := &file_ebb_v1_report_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1897,7 +1977,7 @@ func (x *CellRequests) String() string {
 func (*CellRequests) ProtoMessage() {}
 
 func (x *CellRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[22]
+	mi := &file_ebb_v1_report_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1910,7 +1990,7 @@ func (x *CellRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellRequests.ProtoReflect.Descriptor instead.
 func (*CellRequests) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{22}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CellRequests) GetCell() string {
@@ -1948,7 +2028,7 @@ type ZoneUse struct {
 
 func (x *ZoneUse) Reset() {
 	*x = ZoneUse{}
-	mi := &file_ebb_v1_report_proto_msgTypes[23]
+	mi := &file_ebb_v1_report_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1960,7 +2040,7 @@ func (x *ZoneUse) String() string {
 func (*ZoneUse) ProtoMessage() {}
 
 func (x *ZoneUse) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[23]
+	mi := &file_ebb_v1_report_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1973,7 +2053,7 @@ func (x *ZoneUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ZoneUse.ProtoReflect.Descriptor instead.
 func (*ZoneUse) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{23}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ZoneUse) GetZone() string {
@@ -2137,7 +2217,7 @@ const file_ebb_v1_report_proto_rawDesc = "" +
 	"\aclients\x18\x01 \x01(\v2\x14.ebb.v1.ClientReportR\aclients\x12(\n" +
 	"\x05pools\x18\x02 \x03(\v2\x12.ebb.v1.PoolReportR\x05pools\x12+\n" +
 	"\x06stores\x18\x14 \x03(\v2\x13.ebb.v1.StoreReportR\x06stores\x12%\n" +
-	"\x05draws\x18\x15 \x03(\v2\x0f.ebb.v1.CapDrawR\x05draws\"\x8e\x02\n" +
+	"\x05draws\x18\x15 \x03(\v2\x0f.ebb.v1.CapDrawR\x05draws\"\xea\x02\n" +
 	"\vStoreReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0ewindow_seconds\x18\x02 \x01(\x01R\rwindowSeconds\x12#\n" +
@@ -2146,7 +2226,15 @@ const file_ebb_v1_report_proto_rawDesc = "" +
 	"\badmitted\x18\x05 \x01(\x04R\badmitted\x12\x18\n" +
 	"\arefused\x18\x06 \x01(\x04R\arefused\x12$\n" +
 	"\x05reads\x18\a \x01(\v2\x0e.ebb.v1.SketchR\x05reads\x12\x1c\n" +
-	"\tendpoints\x18\b \x03(\tR\tendpoints\"\x9b\x01\n" +
+	"\tendpoints\x18\b \x03(\tR\tendpoints\x12(\n" +
+	"\x05trips\x18\t \x03(\v2\x12.ebb.v1.StoreTripsR\x05trips\x120\n" +
+	"\x14quickest_baseline_ns\x18\n" +
+	" \x01(\x03R\x12quickestBaselineNs\"T\n" +
+	"\n" +
+	"StoreTrips\x12\x1a\n" +
+	"\bendpoint\x18\x01 \x01(\tR\bendpoint\x12\x10\n" +
+	"\x03sum\x18\x02 \x01(\x01R\x03sum\x12\x18\n" +
+	"\asquares\x18\x03 \x01(\x01R\asquares\"\x9b\x01\n" +
 	"\n" +
 	"PoolReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
@@ -2187,7 +2275,7 @@ func file_ebb_v1_report_proto_rawDescGZIP() []byte {
 	return file_ebb_v1_report_proto_rawDescData
 }
 
-var file_ebb_v1_report_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_ebb_v1_report_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_ebb_v1_report_proto_goTypes = []any{
 	(*Sketch)(nil),         // 0: ebb.v1.Sketch
 	(*ClientReport)(nil),   // 1: ebb.v1.ClientReport
@@ -2208,13 +2296,14 @@ var file_ebb_v1_report_proto_goTypes = []any{
 	(*CapDraw)(nil),        // 16: ebb.v1.CapDraw
 	(*Report)(nil),         // 17: ebb.v1.Report
 	(*StoreReport)(nil),    // 18: ebb.v1.StoreReport
-	(*PoolReport)(nil),     // 19: ebb.v1.PoolReport
-	(*ShardUse)(nil),       // 20: ebb.v1.ShardUse
-	(*ZoneReport)(nil),     // 21: ebb.v1.ZoneReport
-	(*CellRequests)(nil),   // 22: ebb.v1.CellRequests
-	(*ZoneUse)(nil),        // 23: ebb.v1.ZoneUse
-	(*CutStatus)(nil),      // 24: ebb.v1.CutStatus
-	(*OfferedFeature)(nil), // 25: ebb.v1.OfferedFeature
+	(*StoreTrips)(nil),     // 19: ebb.v1.StoreTrips
+	(*PoolReport)(nil),     // 20: ebb.v1.PoolReport
+	(*ShardUse)(nil),       // 21: ebb.v1.ShardUse
+	(*ZoneReport)(nil),     // 22: ebb.v1.ZoneReport
+	(*CellRequests)(nil),   // 23: ebb.v1.CellRequests
+	(*ZoneUse)(nil),        // 24: ebb.v1.ZoneUse
+	(*CutStatus)(nil),      // 25: ebb.v1.CutStatus
+	(*OfferedFeature)(nil), // 26: ebb.v1.OfferedFeature
 }
 var file_ebb_v1_report_proto_depIdxs = []int32{
 	4,  // 0: ebb.v1.ClientReport.endpoints:type_name -> ebb.v1.EndpointReport
@@ -2222,10 +2311,10 @@ var file_ebb_v1_report_proto_depIdxs = []int32{
 	9,  // 2: ebb.v1.ClientReport.endings:type_name -> ebb.v1.EndingCount
 	10, // 3: ebb.v1.ClientReport.attempts:type_name -> ebb.v1.AttemptCount
 	11, // 4: ebb.v1.ClientReport.shards:type_name -> ebb.v1.ShardCount
-	21, // 5: ebb.v1.ClientReport.zones:type_name -> ebb.v1.ZoneReport
+	22, // 5: ebb.v1.ClientReport.zones:type_name -> ebb.v1.ZoneReport
 	2,  // 6: ebb.v1.ClientReport.troubles:type_name -> ebb.v1.Trouble
-	24, // 7: ebb.v1.ClientReport.cuts:type_name -> ebb.v1.CutStatus
-	19, // 8: ebb.v1.ClientReport.pools:type_name -> ebb.v1.PoolReport
+	25, // 7: ebb.v1.ClientReport.cuts:type_name -> ebb.v1.CutStatus
+	20, // 8: ebb.v1.ClientReport.pools:type_name -> ebb.v1.PoolReport
 	18, // 9: ebb.v1.ClientReport.stores:type_name -> ebb.v1.StoreReport
 	3,  // 10: ebb.v1.Trouble.texts:type_name -> ebb.v1.TroubleText
 	0,  // 11: ebb.v1.EndpointReport.baseline:type_name -> ebb.v1.Sketch
@@ -2236,7 +2325,7 @@ var file_ebb_v1_report_proto_depIdxs = []int32{
 	0,  // 16: ebb.v1.EndpointReport.per_size:type_name -> ebb.v1.Sketch
 	0,  // 17: ebb.v1.QuietReport.spans:type_name -> ebb.v1.Sketch
 	8,  // 18: ebb.v1.Offer.plans:type_name -> ebb.v1.OfferedPlan
-	25, // 19: ebb.v1.Offer.features:type_name -> ebb.v1.OfferedFeature
+	26, // 19: ebb.v1.Offer.features:type_name -> ebb.v1.OfferedFeature
 	12, // 20: ebb.v1.GateReport.use:type_name -> ebb.v1.GateUse
 	0,  // 21: ebb.v1.GateReport.quiet:type_name -> ebb.v1.Sketch
 	0,  // 22: ebb.v1.GateReport.active:type_name -> ebb.v1.Sketch
@@ -2244,22 +2333,23 @@ var file_ebb_v1_report_proto_depIdxs = []int32{
 	16, // 24: ebb.v1.GateReport.draws:type_name -> ebb.v1.CapDraw
 	15, // 25: ebb.v1.StageWork.sizes:type_name -> ebb.v1.SizeWork
 	1,  // 26: ebb.v1.Report.clients:type_name -> ebb.v1.ClientReport
-	19, // 27: ebb.v1.Report.pools:type_name -> ebb.v1.PoolReport
+	20, // 27: ebb.v1.Report.pools:type_name -> ebb.v1.PoolReport
 	18, // 28: ebb.v1.Report.stores:type_name -> ebb.v1.StoreReport
 	16, // 29: ebb.v1.Report.draws:type_name -> ebb.v1.CapDraw
 	0,  // 30: ebb.v1.StoreReport.reads:type_name -> ebb.v1.Sketch
-	13, // 31: ebb.v1.PoolReport.gates:type_name -> ebb.v1.GateReport
-	20, // 32: ebb.v1.PoolReport.shards:type_name -> ebb.v1.ShardUse
-	23, // 33: ebb.v1.PoolReport.zones:type_name -> ebb.v1.ZoneUse
-	12, // 34: ebb.v1.ShardUse.use:type_name -> ebb.v1.GateUse
-	22, // 35: ebb.v1.ZoneReport.cells:type_name -> ebb.v1.CellRequests
-	9,  // 36: ebb.v1.ZoneReport.enhanced:type_name -> ebb.v1.EndingCount
-	12, // 37: ebb.v1.ZoneUse.use:type_name -> ebb.v1.GateUse
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	19, // 31: ebb.v1.StoreReport.trips:type_name -> ebb.v1.StoreTrips
+	13, // 32: ebb.v1.PoolReport.gates:type_name -> ebb.v1.GateReport
+	21, // 33: ebb.v1.PoolReport.shards:type_name -> ebb.v1.ShardUse
+	24, // 34: ebb.v1.PoolReport.zones:type_name -> ebb.v1.ZoneUse
+	12, // 35: ebb.v1.ShardUse.use:type_name -> ebb.v1.GateUse
+	23, // 36: ebb.v1.ZoneReport.cells:type_name -> ebb.v1.CellRequests
+	9,  // 37: ebb.v1.ZoneReport.enhanced:type_name -> ebb.v1.EndingCount
+	12, // 38: ebb.v1.ZoneUse.use:type_name -> ebb.v1.GateUse
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_report_proto_init() }
@@ -2269,14 +2359,14 @@ func file_ebb_v1_report_proto_init() {
 	}
 	file_ebb_v1_features_proto_init()
 	file_ebb_v1_terms_proto_init()
-	file_ebb_v1_report_proto_msgTypes[23].OneofWrappers = []any{}
+	file_ebb_v1_report_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ebb_v1_report_proto_rawDesc), len(file_ebb_v1_report_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

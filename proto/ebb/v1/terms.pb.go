@@ -632,9 +632,11 @@ type PoolTerms struct {
 	// The live cores that the price was made for.
 	Cores float64 `protobuf:"fixed64,9,opt,name=cores,proto3" json:"cores,omitempty"`
 	// If not zero, the pool is a store, and a read that takes longer than this is slow.
-	SlowReadUs    int64 `protobuf:"varint,20,opt,name=slow_read_us,json=slowReadUs,proto3" json:"slow_read_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SlowReadUs int64 `protobuf:"varint,20,opt,name=slow_read_us,json=slowReadUs,proto3" json:"slow_read_us,omitempty"`
+	// What slow_read_us would be if no baseline made more than one round trip to stores. Zero means the same.
+	SlowLoneReadUs int64 `protobuf:"varint,21,opt,name=slow_lone_read_us,json=slowLoneReadUs,proto3" json:"slow_lone_read_us,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PoolTerms) Reset() {
@@ -733,6 +735,13 @@ func (x *PoolTerms) GetCores() float64 {
 func (x *PoolTerms) GetSlowReadUs() int64 {
 	if x != nil {
 		return x.SlowReadUs
+	}
+	return 0
+}
+
+func (x *PoolTerms) GetSlowLoneReadUs() int64 {
+	if x != nil {
+		return x.SlowLoneReadUs
 	}
 	return 0
 }
@@ -1665,7 +1674,7 @@ const file_ebb_v1_terms_proto_rawDesc = "" +
 	"\awatched\x18\x03 \x01(\bR\awatched\"E\n" +
 	"\vQuietPeriod\x12\x19\n" +
 	"\bstart_ms\x18\x01 \x01(\x03R\astartMs\x12\x1b\n" +
-	"\tlength_ms\x18\x02 \x01(\x03R\blengthMs\"\x91\x02\n" +
+	"\tlength_ms\x18\x02 \x01(\x03R\blengthMs\"\xbc\x02\n" +
 	"\tPoolTerms\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\breserved\x18\x02 \x01(\bR\breserved\x12\x18\n" +
@@ -1677,7 +1686,8 @@ const file_ebb_v1_terms_proto_rawDesc = "" +
 	"\x06shards\x18\b \x03(\v2\x12.ebb.v1.ShardTermsR\x06shards\x12\x14\n" +
 	"\x05cores\x18\t \x01(\x01R\x05cores\x12 \n" +
 	"\fslow_read_us\x18\x14 \x01(\x03R\n" +
-	"slowReadUs\"H\n" +
+	"slowReadUs\x12)\n" +
+	"\x11slow_lone_read_us\x18\x15 \x01(\x03R\x0eslowLoneReadUs\"H\n" +
 	"\tZoneTerms\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x05pools\x18\x02 \x03(\v2\x11.ebb.v1.PoolTermsR\x05pools\"o\n" +
