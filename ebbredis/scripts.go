@@ -3,6 +3,7 @@ package ebbredis
 import (
 	"context"
 	"fmt"
+	"strings"
 	"sync"
 
 	"github.com/redis/go-redis/v9"
@@ -12,25 +13,34 @@ import (
 
 func isNoScript(err error) bool { return redis.HasErrorPrefix(err, "NOSCRIPT") }
 
-// missingScripts keeps a call that got NOSCRIPT in progress until the plan has run that script after all,
-// as Script.Run does. A plan that returns before then fails, as with any unfinished call.
+// missingScripts keeps a call that got NOSCRIPT in progress until the plan has run that script after all, with the
+// same keys and arguments, as Script.Run does. A plan that returns before then fails, as with any unfinished call.
 type missingScripts struct {
 	calls sync.Map // a set of *scriptCall
 }
 
 type scriptCall struct {
 	work       extra.Work
-	hash       string
+	script     string
 	ran, ended chan struct{}
 }
 
-func (m *missingScripts) add(ctx context.Context, cmd redis.Cmder, noScript error) {
+// note hears of each command that a plan has sent.
+func (m *missingScripts) note(ctx context.Context, cmd redis.Cmder) {
+	if script := invocation(cmd); isNoScript(cmd.Err()) {
+		m.add(ctx, script, cmd.Err())
+	} else if script != "" {
+		m.ran(ctx, script)
+	}
+}
+
+func (m *missingScripts) add(ctx context.Context, script string, noScript error) {
 	if ctx.Done() == nil { // Nothing would end the wait of detached work, which goes on without its plan.
 		_ = extra.Refuse(ctx, noScript)
 		return
 	}
 	mark, _ := extra.From(ctx)
-	call := &scriptCall{mark.Work, scriptHash(cmd), make(chan struct{}), make(chan struct{})}
+	call := &scriptCall{mark.Work, script, make(chan struct{}), make(chan struct{})}
 	began := make(chan struct{})
 	go func() {
 		defer close(call.ended)
@@ -52,11 +62,11 @@ func (m *missingScripts) add(ctx context.Context, cmd redis.Cmder, noScript erro
 	}
 }
 
-// ran ends one of the plan's calls that lacked cmd's script, if there is any.
-func (m *missingScripts) ran(ctx context.Context, cmd redis.Cmder) {
+// ran ends one of the plan's calls that lacked the script, if there is any.
+func (m *missingScripts) ran(ctx context.Context, script string) {
 	mark, _ := extra.From(ctx)
 	for key := range m.calls.Range {
-		if call := key.(*scriptCall); call.work == mark.Work && call.hash == scriptHash(cmd) && m.calls.CompareAndDelete(call, nil) {
+		if call := key.(*scriptCall); call.work == mark.Work && call.script == script && m.calls.CompareAndDelete(call, nil) {
 			close(call.ran)
 			<-call.ended
 			return
@@ -64,15 +74,18 @@ func (m *missingScripts) ran(ctx context.Context, cmd redis.Cmder) {
 	}
 }
 
-// scriptHash is empty for a command that runs no script.
-func scriptHash(cmd redis.Cmder) string {
-	if args := cmd.Args(); len(args) > 1 {
-		switch cmd.Name() {
-		case "evalsha", "evalsha_ro":
-			return fmt.Sprint(args[1])
-		case "eval", "eval_ro":
-			return redis.NewScript(fmt.Sprint(args[1])).Hash()
-		}
+// invocation is the script's hash with its keys and arguments. It is empty for a command that runs no script.
+func invocation(cmd redis.Cmder) string {
+	name := strings.TrimSuffix(cmd.Name(), "_ro")
+	if len(cmd.Args()) < 2 || name != "eval" && name != "evalsha" {
+		return ""
 	}
-	return ""
+	var words []string
+	for _, arg := range cmd.Args()[1:] {
+		words = append(words, fmt.Sprint(arg))
+	}
+	if name == "eval" {
+		words[0] = redis.NewScript(words[0]).Hash()
+	}
+	return fmt.Sprintf("%q", words)
 }
