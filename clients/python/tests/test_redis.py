@@ -1,5 +1,9 @@
 import asyncio
 import contextlib
+import functools
+import inspect
+import operator
+import random
 import socket
 import subprocess
 import tempfile
@@ -12,6 +16,9 @@ from conftest import PATIENCE
 
 import ebb
 from ebb import _wire
+
+# redis-py warns of its own defaults.
+pytestmark = pytest.mark.filterwarnings("ignore:.*argument/s 'lib_:DeprecationWarning")
 
 
 @pytest.fixture(scope="module")
@@ -125,7 +132,6 @@ def test_a_cluster_is_sent_nothing_after_a_plans_end(agent, client, meanwhile, c
 
 
 @pytest.mark.parametrize("write", WRITES)
-@pytest.mark.filterwarnings("ignore:.*argument/s 'lib_:DeprecationWarning")  # redis-py warns of its own defaults.
 def test_a_cluster_is_sent_nothing_after_an_asyncio_plans_end(agent, meanwhile, cluster, monkeypatch, write):
     store = ebb.redis.store("features", lambda: redis.asyncio.RedisCluster(**cluster))
 
@@ -148,3 +154,167 @@ def test_a_cluster_is_sent_nothing_after_an_asyncio_plans_end(agent, meanwhile, 
 
     monkeypatch.setattr(redis.asyncio.cluster.ClusterNode, "disconnect_if_needed", reconnect_slowly)
     assert asyncio.run(main()) == [b"1", None, b"1"]
+
+
+@pytest.fixture(params=["Redis", "RedisCluster", "asyncio.Redis", "asyncio.RedisCluster"])
+def connect(request):
+    settings = request.getfixturevalue("cluster" if "Cluster" in request.param else "options")
+    return functools.partial(operator.attrgetter(request.param)(redis), **settings)
+
+
+async def got(answer):
+    return await answer if inspect.isawaitable(answer) else answer
+
+
+@pytest.fixture
+def compare(agent, meanwhile):
+    """Runs `async calls(store)` outside a plan and then in one. Returns both values, and whether the plan was whole."""
+
+    def judge():
+        request = agent.start_plan()
+        _, f = agent.expect(_wire.RETURN)
+        agent.result(request, "late")
+        return not f.integer() and not f.text()
+
+    def with_threads(store, calls):
+        def call():
+            with pytest.raises(StopIteration) as end:
+                calls(store).send(None)
+            values.append(end.value.value)
+
+        with ebb.Client(agent.address) as client, store:
+            agent.accept()
+            client.wait_for_agent(PATIENCE)
+            call()
+            return client.do(ebb.Request(), meanwhile(judge).result, {"heavy": call}).value
+
+    async def with_asyncio(store, calls):
+        async def call():
+            values.append(await calls(store))
+
+        async with ebb.aio.Client(agent.address) as client, store:
+            await asyncio.to_thread(agent.accept)
+            await client.wait_for_agent(PATIENCE)
+            await call()
+            return (await client.do(ebb.Request(), lambda: asyncio.to_thread(judge), {"heavy": call})).value
+
+    def run(connect, calls):
+        store = ebb.redis.store("features", connect)
+        whole = asyncio.run(with_asyncio(store, calls)) if hasattr(store, "aclose") else with_threads(store, calls)
+        return *values, whole
+
+    values = []
+    return run
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_plan_gets_what_baseline_gets(compare, connect, seed):
+    async def calls(store):
+        choose, answers = random.Random(seed).choice, []
+        store.set_response_callback("STRLEN", lambda length, **_: f"{length} bytes")
+        await got(store.set("{k}", b"\x00\xffvalue"))
+        await got(store.hset("{k}hash", "field", 1))
+        commands = [("get", "{k}"), ("get", "{k}missing"), ("strlen", "{k}"), ("hkeys", "{k}hash")]
+        for _ in range(30):
+            command = operator.methodcaller(*choose(commands))
+            batch = command(command(store.pipeline(transaction=choose([True, False]))))
+            answers += [await got(command(store)), await got(batch.execute())]
+        return answers
+
+    in_baseline, in_plan, whole = compare(connect, calls)
+    assert whole and in_plan == in_baseline and "7 bytes" in in_plan
+
+
+def test_an_error_that_a_pipeline_returns_fails_the_plan(compare, connect):
+    async def calls(store):
+        batch = store.pipeline(transaction=False).set("text", 1).hgetall("text")
+        return [type(answer) for answer in await got(batch.execute(raise_on_error=False))]
+
+    assert compare(connect, calls) == ([bool, redis.ResponseError], [bool, redis.ResponseError], False)
+
+
+def test_a_plan_loads_a_missing_script(compare, connect):
+    async def calls(store):
+        await got(store.script_flush())
+        return await got(store.register_script("return KEYS[1]")(keys=["a"]))
+
+    assert compare(connect, calls) == (b"a", b"a", True)
+
+
+@pytest.mark.parametrize("again", ["a", "b"])
+def test_a_missing_script_must_run_for_the_same_keys(compare, connect, again):
+    async def calls(store):
+        script = store.register_script("return KEYS[1]")
+        await got(store.script_flush())
+        with pytest.raises(redis.exceptions.NoScriptError):
+            await got(store.evalsha(script.sha, 1, "a"))
+        return await got(store.eval(script.script, 1, again))
+
+    assert compare(connect, calls) == (again.encode(), again.encode(), again == "a")
+
+
+@pytest.mark.parametrize("module", ["json", "ts", "ft"])
+def test_a_modules_pipeline_is_a_read_on_the_plans_connection(compare, options, module):
+    async def calls(store):
+        batch = getattr(store, module)().pipeline(transaction=False)
+        return batch.client_id().execute_command("NO.SUCH").execute(raise_on_error=False)[0]
+
+    in_baseline, in_plan, whole = compare(lambda: redis.Redis(**options), calls)
+    assert in_plan != in_baseline and not whole
+
+
+def test_a_plan_cannot_send_baselines_pipeline(compare, connect):
+    batch = functools.cache(lambda store: store.pipeline())
+
+    async def calls(store):
+        with contextlib.suppress(ebb.PlanError):
+            return await got(batch(store).get("missing").execute())
+
+    assert compare(connect, calls) == ([None], None, False)
+
+
+@pytest.mark.parametrize("library", [redis, redis.asyncio], ids=["threads", "asyncio"])
+@pytest.mark.parametrize("kind", ["ConnectionPool", "BlockingConnectionPool"])
+@pytest.mark.parametrize("same", ["pool", "client"])
+@pytest.mark.parametrize("protocol", [2, 3])
+def test_plans_get_their_own_pool(compare, cluster, library, kind, same, protocol):
+    pool = getattr(library, kind)(**cluster, protocol=protocol, client_name="feed", decode_responses=True)
+    connect = functools.partial(library.Redis.from_pool, pool)
+
+    async def calls(store):
+        return await got(store.client_id()), await got(store.client_getname())
+
+    in_baseline, in_plan, whole = compare(functools.cache(connect) if same == "client" else connect, calls)
+    assert whole and in_plan[0] != in_baseline[0] and in_plan[1] == "feed"
+
+
+@pytest.mark.parametrize("library", [redis, redis.asyncio], ids=["threads", "asyncio"])
+def test_a_plan_that_names_baselines_nodes_uses_its_own(compare, cluster, library):
+    async def calls(store):
+        assert await got(store.mget_nonatomic("x", "y")) == [None, None]
+        with redis.Redis(cluster["host"], cluster["port"]) as watcher:
+            readers = [int(each["id"]) for each in watcher.client_list() if each["cmd"] == "mget"]
+        return readers, await got(store.client_id(target_nodes=store.get_primaries()[0]))
+
+    (_, baselines), (readers, plans), whole = compare(lambda: library.RedisCluster(**cluster), calls)
+    assert whole and readers == [plans] != [baselines]
+
+
+def test_a_plan_cannot_use_a_node_by_itself(compare, cluster):
+    async def calls(store):
+        with contextlib.suppress(ebb.PlanError):
+            return store.get_primaries()[0].redis_connection.echo("a")
+
+    assert compare(lambda: redis.RedisCluster(**cluster), calls) == (b"a", None, False)
+
+
+@pytest.mark.parametrize("dynamic", [True, False])
+def test_both_clients_may_start_from_one_list_of_nodes(compare, cluster, dynamic):
+    nodes = [redis.cluster.ClusterNode(cluster["host"], cluster["port"])]
+
+    async def calls(store):
+        return store.client_id()
+
+    connect = functools.partial(redis.RedisCluster, startup_nodes=nodes, dynamic_startup_nodes=dynamic)
+    in_baseline, in_plan, whole = compare(connect, calls)
+    assert whole and in_plan != in_baseline

@@ -2,42 +2,125 @@
 
 import inspect
 from collections.abc import Callable
-from typing import Any, Protocol, TypeVar
+from typing import Protocol, TypeVar, cast
 
-from . import aio
+from . import _redis_pools
 from ._plan import current
-from ._threads import read
-from ._types import PlanEnded, PlanError
+from ._redis_reads import Method, as_async_read, as_read
 
 __all__ = ["store"]
 
 R = TypeVar("R")
-_Method = Callable[..., Any]  # redis-py's are untyped, and return an awaitable under asyncio
 
 
 def store(name: str, connect: Callable[[], R]) -> R:
     """Returns a Redis client whose commands and pipelines count as reads of the store with this name.
 
     `connect` makes a `Redis` or a `RedisCluster`, for threads or asyncio. It is called twice, so that plans have
-    connections of their own and can never take those that baseline needs.
+    connections of their own and can never take those that baseline needs. If it gives the same pool both times,
+    plans get a new one with the same settings.
     """
-    client, for_plans = connect(), connect()
+    client = connect()
+    for_plans = _redis_pools.apart_from(client, connect())
+    is_async = inspect.iscoroutinefunction(getattr(client, "execute_command", None))
+    counted = as_async_read if is_async else as_read
+    _share_decoders(client, for_plans)
+    _redis_pools.guard(for_plans, True, is_async)
+    if hasattr(client, "nodes_manager"):  # It hands out its nodes. A plain client's pool may have other users.
+        _redis_pools.guard(client, False, is_async)
+        _use_own_nodes(cast(_Cluster, for_plans), is_async)
 
-    def own(method: str) -> _Method:
+    def own(method: str) -> Method:
         in_baseline, in_plan = getattr(client, method), getattr(for_plans, method)
         return lambda *args, **options: (in_baseline if current.get() is None else in_plan)(*args, **options)
 
-    is_async = inspect.iscoroutinefunction(getattr(client, "execute_command", None))
-    as_read = _as_async_read if is_async else _as_read
-    new_pipeline = own("pipeline")
+    def pipelines(new: Method) -> Method:
+        def pipeline(*args: object, **options: object) -> object:
+            batch = new(*args, **options)
+            for method in "execute", "immediate_execute_command":  # A cluster's pipeline may lack the second.
+                if send := getattr(batch, method, None):
+                    send = send if current.get() else _outside_plans("a pipeline that was made outside it", send)
+                    setattr(batch, method, counted(name, send))
+            return batch
+
+        return pipeline
+
+    def modules(method: str) -> Method:
+        """A module sends commands through its client, but makes pipelines by itself."""
+        for_commands, for_pipelines = getattr(client, method), own(method)
+
+        def module(*args: object, **options: object) -> object:
+            commands = for_commands(*args, **options)
+            commands.pipeline = pipelines(lambda *a, **o: for_pipelines(*args, **options).pipeline(*a, **o))
+            return commands
+
+        return module
+
+    methods = {"execute_command": counted(name, own("execute_command")), "pipeline": pipelines(own("pipeline"))}
+    methods |= {method: modules(method) for method in ("json", "ts", "ft") if hasattr(client, method)}
+    for method in "pubsub", "monitor", "client":
+        if hasattr(client, method):
+            methods[method] = _outside_plans(f"Redis's {method}()", getattr(client, method))
+    vars(client).update(methods)
+    _close_together(client, for_plans, is_async)
+    return client
+
+
+def _share_decoders(client: object, for_plans: object) -> None:
+    """Modules and users add their decoders only to the client that they hold."""
+    for table in "response_callbacks", "cluster_response_callbacks":
+        if (decoders := getattr(client, table, None)) is None:
+            continue
+        setattr(for_plans, table, decoders)
+        if (nodes := getattr(for_plans, "nodes_manager", None)) and table in nodes.connection_kwargs:
+            nodes.connection_kwargs[table] = decoders
+            for node in nodes.startup_nodes.values():
+                setattr(node, table, decoders)
+
+
+class _Cluster(Protocol):
+    execute_command: Method
+    pipeline: Method
+    get_node: Method
+    initialize: Method
+    _parse_target_nodes: Method
+
+
+def _use_own_nodes(cluster: _Cluster, is_async: bool) -> None:
+    """A plan's command may name baseline's nodes, and each of those carries its own connections."""
+    execute, new_pipeline = cluster.execute_command, cluster.pipeline
+
+    def own(target: object) -> object:
+        if isinstance(target, list | dict):
+            return [own(node) for node in (target.values() if isinstance(target, dict) else target)]
+        return (hasattr(target, "name") and cluster.get_node(node_name=target.name)) or target
+
+    def on_own_nodes(command: Method) -> Method:
+        def send(*args: object, **options: object) -> object:
+            if "target_nodes" in options:
+                options["target_nodes"] = own(options["target_nodes"])
+            return command(*args, **options)
+
+        return send
+
+    async def once_nodes_are_known(*args: object, **options: object) -> object:
+        await cluster.initialize()
+        return await execute(*args, **options)
 
     def pipeline(*args: object, **options: object) -> object:
         batch = new_pipeline(*args, **options)
-        batch.execute = as_read(name, batch.execute)
-        if hasattr(batch, "immediate_execute_command"):  # A cluster's pipeline may lack it.
-            batch.immediate_execute_command = as_read(name, batch.immediate_execute_command)
+        batch.execute_command = on_own_nodes(batch.execute_command)
         return batch
 
+    if is_async:  # Its pipeline finds the nodes only when it is sent, and then asks the client about each target.
+        parse = cluster._parse_target_nodes
+        cluster._parse_target_nodes = lambda targets: own(parse(targets))
+        cluster.execute_command = once_nodes_are_known
+    else:
+        cluster.execute_command, cluster.pipeline = on_own_nodes(execute), pipeline
+
+
+def _close_together(client: object, for_plans: object, is_async: bool) -> None:
     closer = "aclose" if is_async else "close"
     closes = getattr(client, closer), getattr(for_plans, closer)
 
@@ -49,124 +132,14 @@ def store(name: str, connect: Callable[[], R]) -> R:
         for each in closes:
             await each(*args, **options)
 
-    vars(client).update(execute_command=as_read(name, own("execute_command")), pipeline=pipeline)
-    for method in ("pubsub", "monitor", "client"):
-        if hasattr(client, method):
-            vars(client)[method] = _outside_plans(method, getattr(client, method))
-    if pool := getattr(for_plans, "connection_pool", None):
-        pool.get_connection = (_while_wanted_async if is_async else _while_wanted)(pool.get_connection, pool.release)
-    elif nodes := getattr(for_plans, "nodes_manager", None):
-        (_guard_async_cluster if is_async else _guard_cluster)(nodes)
     vars(client)[closer] = aclose if is_async else close
-    return client
 
 
-def _as_read(name: str, round_trip: _Method) -> _Method:
-    def timed(*args: object, **options: object) -> object:
-        with read(name):
-            return round_trip(*args, **options)
-
-    return timed
-
-
-def _as_async_read(name: str, round_trip: _Method) -> _Method:
-    def begin(*args: object, **options: object) -> object:
-        async def timed() -> object:
-            async with aio.read(name):
-                return await round_trip(*args, **options)
-
-        return scope.async_step(timed) if (scope := current.get()) else timed()
-
-    return begin
-
-
-def _outside_plans(name: str, method: _Method) -> _Method:
-    """Refuses a plan whatever has a connection of its own, since Ebb would not see its commands."""
+def _outside_plans(what: str, method: Method) -> Method:
+    """Refuses a plan whatever would use baseline's connections."""
 
     def checked(*args: object, **options: object) -> object:
-        if scope := current.get():
-            with scope.step():
-                raise PlanError(f"ebb: a plan cannot use Redis's {name}(), but only commands and pipelines")
+        _redis_pools.refuse_plans(what)
         return method(*args, **options)
 
     return checked
-
-
-def _has_ended() -> bool:
-    scope = current.get()
-    return scope is not None and not scope.run.time_left()
-
-
-def _while_wanted(get_connection: _Method, release: _Method) -> _Method:
-    """Keeps back a command whose plan has ended while it waited for a connection, or for its handshake."""
-
-    def get(*args: object, **options: object) -> object:
-        connection = get_connection(*args, **options)
-        if _has_ended():
-            release(connection)
-            raise PlanEnded
-        return connection
-
-    return get
-
-
-def _while_wanted_async(get_connection: _Method, release: _Method) -> _Method:
-    async def get(*args: object, **options: object) -> object:
-        connection = await get_connection(*args, **options)
-        if _has_ended():
-            await release(connection)
-            raise PlanEnded
-        return connection
-
-    return get
-
-
-class _Nodes(Protocol):
-    """A cluster client's manager of nodes."""
-
-    startup_nodes: dict[str, Any]
-    nodes_cache: dict[str, Any]
-    connection_kwargs: dict[str, Any]
-    create_redis_node: _Method
-
-
-def _guard_cluster(nodes: _Nodes) -> None:
-    """Guards the pool of each node, including those that join later."""
-    create = nodes.create_redis_node
-
-    def guard(client: object) -> object:
-        if pool := getattr(client, "connection_pool", None):
-            pool.get_connection = _while_wanted(pool.get_connection, pool.release)
-        return client
-
-    nodes.create_redis_node = lambda *args, **options: guard(create(*args, **options))
-    for node in (nodes.startup_nodes | nodes.nodes_cache).values():
-        guard(node.redis_connection)
-
-
-def _guard_async_cluster(nodes: _Nodes) -> None:
-    """Guards each connection, since these nodes have no pools, and connect as they send."""
-    create = nodes.connection_kwargs["connection_class"]
-
-    def guarded(**options: object) -> object:
-        connection, withheld = create(**options), False
-        send, receive = connection.send_packed_command, connection.read_response
-
-        async def send_if_wanted(*args: object, **options: object) -> None:
-            nonlocal withheld
-            if connects := not connection.is_connected:
-                await connection.connect()
-            if not (withheld := connects and _has_ended()):
-                await send(*args, **options)
-
-        async def receive_if_sent(*args: object, **options: object) -> object:
-            if withheld:  # A node never frees a connection whose send has raised.
-                raise PlanEnded
-            return await receive(*args, **options)
-
-        connection.send_packed_command, connection.read_response = send_if_wanted, receive_if_sent
-        return connection
-
-    nodes.connection_kwargs["connection_class"] = guarded
-    for node in nodes.startup_nodes.values():
-        node.connection_class = guarded
