@@ -11,7 +11,7 @@ import (
 
 var (
 	errOtherClient = errors.New("ebbredis: a plan may use only the client that was given to Store, " +
-		"and not one from its Conn, Watch, WithTimeout or ForEach methods")
+		"and not one from its Conn, Watch, WithTimeout, AutoPipeline or ForEach methods")
 	errSubscribes = errors.New("ebbredis: a plan cannot subscribe, since a subscription is not a read that ends")
 	errNoProbe    = errors.New("ebbredis: a hook that was added before Store must pass on a PING with its context")
 )

@@ -119,3 +119,15 @@ func TestAConnectionWhoseHandshakeOutlastedItsPlanServesTheNext(t *testing.T) {
 		}
 	}
 }
+
+func TestAPlanCannotJoinBaselinesAutomaticPipelines(t *testing.T) {
+	rdb, _ := startRedis(t)
+	batcher, err := rdb.AutoPipeline()
+	if err != nil {
+		t.Fatal(err)
+	}
+	get := func(ctx context.Context) string { return batcher.Get(ctx, "k").Val() }
+	if res := do(t.Context(), t, get, func(ctx context.Context) string { return batcher.HGet(ctx, "k", "f").Val() }); res.Value != "v" {
+		t.Errorf("got %+v", res)
+	}
+}

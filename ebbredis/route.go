@@ -26,6 +26,9 @@ type router struct {
 // route handles every command that comes to the head.
 func (r *router) route(ctx context.Context, at *link, cmds []redis.Cmder) error {
 	if _, isExtra := extra.From(ctx); !isExtra {
+		if ctx == context.Background() {
+			failPlansAmong(cmds)
+		}
 		return client.Read(ctx, r.store, func() error { return at.next(ctx, cmds) })
 	}
 	if r.mismatch != nil {
