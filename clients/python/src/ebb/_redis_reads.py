@@ -53,13 +53,14 @@ class _Trip:
     def __init__(self, args: tuple[object, ...]) -> None:
         self.answer: object = None
         self._args = args
+        self._scope = current.get()  # Inside a read that baseline may share, there is none.
         self._returned: Exception | None = None
         self._no_script: Exception | None = None
 
     @contextmanager
     def judged(self) -> Iterator[None]:
         """Goes inside the read, and raises exactly when a plan's read has failed."""
-        if (scope := current.get()) is None:
+        if (scope := self._scope) is None:
             yield
             return
         owed, outer = _owed.setdefault(scope, {}), in_read.set(True)
