@@ -178,8 +178,8 @@ func TestPlansReadAnHTTP2StoreOnConnectionsOfTheirOwn(t *testing.T) {
 	server.StartTLS()
 	defer server.Close()
 	for name, configure := range map[string]func(*http.Transport){
-		"by default":  (*http.Transport).CloseIdleConnections, // Any use makes a plain transport choose its protocols.
-		"by its user": func(tr *http.Transport) { _ = http2.ConfigureTransport(tr) },
+		"by default":  (*http.Transport).CloseIdleConnections,                        // Any use makes a plain transport choose its protocols.
+		"by its user": func(tr *http.Transport) { _ = http2.ConfigureTransport(tr) }, //nolint:staticcheck // Users still call it.
 	} {
 		baseline := &http.Transport{}
 		configure(baseline)
