@@ -848,8 +848,10 @@ type GateRecord struct {
 	Kept bool `protobuf:"varint,40,opt,name=kept,proto3" json:"kept,omitempty"`
 	// Its claims have running_plans, which those of 0.3 lack.
 	NamesRunningPlans bool `protobuf:"varint,60,opt,name=names_running_plans,json=namesRunningPlans,proto3" json:"names_running_plans,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// It has left its relay, and may well be running still: it fell silent, or was to move to another.
+	CutOff        bool `protobuf:"varint,70,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GateRecord) Reset() {
@@ -990,6 +992,13 @@ func (x *GateRecord) GetKept() bool {
 func (x *GateRecord) GetNamesRunningPlans() bool {
 	if x != nil {
 		return x.NamesRunningPlans
+	}
+	return false
+}
+
+func (x *GateRecord) GetCutOff() bool {
+	if x != nil {
+		return x.CutOff
 	}
 	return false
 }
@@ -2213,6 +2222,8 @@ type Delegation struct {
 	StoppedPlans []string `protobuf:"bytes,60,rep,name=stopped_plans,json=stoppedPlans,proto3" json:"stopped_plans,omitempty"`
 	// The leader understands a ZoneReport whose requests are in the formed cells of another zone. One of 0.4 does not.
 	LocatesGuests bool `protobuf:"varint,70,opt,name=locates_guests,json=locatesGuests,proto3" json:"locates_guests,omitempty"`
+	// Each cap's total for a second. No slice will ever have room for a larger draw.
+	Caps          map[string]float64 `protobuf:"bytes,71,rep,name=caps,proto3" json:"caps,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2308,6 +2319,13 @@ func (x *Delegation) GetLocatesGuests() bool {
 		return x.LocatesGuests
 	}
 	return false
+}
+
+func (x *Delegation) GetCaps() map[string]float64 {
+	if x != nil {
+		return x.Caps
+	}
+	return nil
 }
 
 // ServicePools lists the pools that a service's clients must hear of.
@@ -2741,7 +2759,7 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"BriefEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xa3\x03\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xbc\x03\n" +
 	"\n" +
 	"GateRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
@@ -2761,7 +2779,8 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"zone_cells\x18\x0f \x03(\tR\tzoneCells\x12\x12\n" +
 	"\x04kept\x18( \x01(\bR\x04kept\x12.\n" +
-	"\x13names_running_plans\x18< \x01(\bR\x11namesRunningPlansJ\x04\b\r\x10\x0e\"L\n" +
+	"\x13names_running_plans\x18< \x01(\bR\x11namesRunningPlans\x12\x17\n" +
+	"\acut_off\x18F \x01(\bR\x06cutOffJ\x04\b\r\x10\x0e\"L\n" +
 	"\bGateNews\x12(\n" +
 	"\x05gates\x18\x01 \x03(\v2\x12.ebb.v1.GateRecordR\x05gates\x12\x16\n" +
 	"\x06lapsed\x18( \x03(\x06R\x06lapsed\"\x8e\x01\n" +
@@ -2862,7 +2881,7 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05terms\x18\x03 \x01(\fR\x05terms\x12\x12\n" +
-	"\x04cuts\x18\x04 \x01(\x04R\x04cuts\"\xcf\x02\n" +
+	"\x04cuts\x18\x04 \x01(\x04R\x04cuts\"\xba\x03\n" +
 	"\n" +
 	"Delegation\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1b\n" +
@@ -2873,7 +2892,11 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\brecalled\x18\x06 \x03(\x06R\brecalled\x120\n" +
 	"\bservices\x18\a \x03(\v2\x14.ebb.v1.ServicePoolsR\bservices\x12#\n" +
 	"\rstopped_plans\x18< \x03(\tR\fstoppedPlans\x12%\n" +
-	"\x0elocates_guests\x18F \x01(\bR\rlocatesGuests\"8\n" +
+	"\x0elocates_guests\x18F \x01(\bR\rlocatesGuests\x120\n" +
+	"\x04caps\x18G \x03(\v2\x1c.ebb.v1.Delegation.CapsEntryR\x04caps\x1a7\n" +
+	"\tCapsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"8\n" +
 	"\fServicePools\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05pools\x18\x02 \x03(\tR\x05pools\"\x8f\x01\n" +
@@ -2930,7 +2953,7 @@ func file_ebb_v1_control_proto_rawDescGZIP() []byte {
 }
 
 var file_ebb_v1_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ebb_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_ebb_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_ebb_v1_control_proto_goTypes = []any{
 	(PeerFrame)(0),             // 0: ebb.v1.PeerFrame
 	(*PeerHello)(nil),          // 1: ebb.v1.PeerHello
@@ -2969,17 +2992,18 @@ var file_ebb_v1_control_proto_goTypes = []any{
 	nil,                        // 34: ebb.v1.GateClaim.DrawnEntry
 	nil,                        // 35: ebb.v1.GateAllowance.SlicesEntry
 	nil,                        // 36: ebb.v1.GateAllowance.BriefEntry
-	(*ClientReport)(nil),       // 37: ebb.v1.ClientReport
-	(*GateReport)(nil),         // 38: ebb.v1.GateReport
-	(*GrantVersion)(nil),       // 39: ebb.v1.GrantVersion
-	(*LedgerEntry)(nil),        // 40: ebb.v1.LedgerEntry
-	(EntryStatus)(0),           // 41: ebb.v1.EntryStatus
-	(*Report)(nil),             // 42: ebb.v1.Report
+	nil,                        // 37: ebb.v1.Delegation.CapsEntry
+	(*ClientReport)(nil),       // 38: ebb.v1.ClientReport
+	(*GateReport)(nil),         // 39: ebb.v1.GateReport
+	(*GrantVersion)(nil),       // 40: ebb.v1.GrantVersion
+	(*LedgerEntry)(nil),        // 41: ebb.v1.LedgerEntry
+	(EntryStatus)(0),           // 42: ebb.v1.EntryStatus
+	(*Report)(nil),             // 43: ebb.v1.Report
 }
 var file_ebb_v1_control_proto_depIdxs = []int32{
 	7,  // 0: ebb.v1.PeerHello.gate:type_name -> ebb.v1.GateRecord
-	37, // 1: ebb.v1.Renewal.client_report:type_name -> ebb.v1.ClientReport
-	38, // 2: ebb.v1.Renewal.gate_report:type_name -> ebb.v1.GateReport
+	38, // 1: ebb.v1.Renewal.client_report:type_name -> ebb.v1.ClientReport
+	39, // 2: ebb.v1.Renewal.gate_report:type_name -> ebb.v1.GateReport
 	5,  // 3: ebb.v1.Renewal.claim:type_name -> ebb.v1.GateClaim
 	3,  // 4: ebb.v1.PeerGrant.offer:type_name -> ebb.v1.LeaseOffer
 	9,  // 5: ebb.v1.PeerGrant.view:type_name -> ebb.v1.GateView
@@ -2990,23 +3014,23 @@ var file_ebb_v1_control_proto_depIdxs = []int32{
 	33, // 10: ebb.v1.GateClaim.common_draws:type_name -> ebb.v1.GateClaim.CommonDrawsEntry
 	34, // 11: ebb.v1.GateClaim.drawn:type_name -> ebb.v1.GateClaim.DrawnEntry
 	35, // 12: ebb.v1.GateAllowance.slices:type_name -> ebb.v1.GateAllowance.SlicesEntry
-	39, // 13: ebb.v1.GateAllowance.horizon:type_name -> ebb.v1.GrantVersion
+	40, // 13: ebb.v1.GateAllowance.horizon:type_name -> ebb.v1.GrantVersion
 	36, // 14: ebb.v1.GateAllowance.brief:type_name -> ebb.v1.GateAllowance.BriefEntry
 	7,  // 15: ebb.v1.GateNews.gates:type_name -> ebb.v1.GateRecord
 	10, // 16: ebb.v1.GateView.groups:type_name -> ebb.v1.GateGroup
 	12, // 17: ebb.v1.GateView.pools:type_name -> ebb.v1.PoolCores
 	11, // 18: ebb.v1.GateGroup.gates:type_name -> ebb.v1.GateAddress
-	40, // 19: ebb.v1.RecordBatch.entries:type_name -> ebb.v1.LedgerEntry
-	41, // 20: ebb.v1.RecordResults.statuses:type_name -> ebb.v1.EntryStatus
+	41, // 19: ebb.v1.RecordBatch.entries:type_name -> ebb.v1.LedgerEntry
+	42, // 20: ebb.v1.RecordResults.statuses:type_name -> ebb.v1.EntryStatus
 	20, // 21: ebb.v1.FromRelay.request:type_name -> ebb.v1.RelayRequest
 	19, // 22: ebb.v1.FromController.standing:type_name -> ebb.v1.Standing
 	22, // 23: ebb.v1.FromController.grant:type_name -> ebb.v1.RelayGrant
-	42, // 24: ebb.v1.RelayRequest.report:type_name -> ebb.v1.Report
+	43, // 24: ebb.v1.RelayRequest.report:type_name -> ebb.v1.Report
 	5,  // 25: ebb.v1.RelayRequest.claims:type_name -> ebb.v1.GateClaim
 	5,  // 26: ebb.v1.RelayRequest.own_claim:type_name -> ebb.v1.GateClaim
 	29, // 27: ebb.v1.RelayRequest.zones:type_name -> ebb.v1.ZoneDemand
 	21, // 28: ebb.v1.RelayRequest.services:type_name -> ebb.v1.ServiceRequest
-	42, // 29: ebb.v1.ServiceRequest.report:type_name -> ebb.v1.Report
+	43, // 29: ebb.v1.ServiceRequest.report:type_name -> ebb.v1.Report
 	3,  // 30: ebb.v1.RelayGrant.offer:type_name -> ebb.v1.LeaseOffer
 	6,  // 31: ebb.v1.RelayGrant.allowances:type_name -> ebb.v1.GateAllowance
 	28, // 32: ebb.v1.RelayGrant.cell_plan:type_name -> ebb.v1.CellPlan
@@ -3017,15 +3041,16 @@ var file_ebb_v1_control_proto_depIdxs = []int32{
 	26, // 37: ebb.v1.Delegation.pools:type_name -> ebb.v1.PoolAllowance
 	27, // 38: ebb.v1.Delegation.zones:type_name -> ebb.v1.ZoneAllowance
 	25, // 39: ebb.v1.Delegation.services:type_name -> ebb.v1.ServicePools
-	17, // 40: ebb.v1.Control.Attach:input_type -> ebb.v1.FromRelay
-	15, // 41: ebb.v1.Control.SigningKey:input_type -> ebb.v1.SigningKeyRequest
-	18, // 42: ebb.v1.Control.Attach:output_type -> ebb.v1.FromController
-	16, // 43: ebb.v1.Control.SigningKey:output_type -> ebb.v1.SigningKeyResponse
-	42, // [42:44] is the sub-list for method output_type
-	40, // [40:42] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	37, // 40: ebb.v1.Delegation.caps:type_name -> ebb.v1.Delegation.CapsEntry
+	17, // 41: ebb.v1.Control.Attach:input_type -> ebb.v1.FromRelay
+	15, // 42: ebb.v1.Control.SigningKey:input_type -> ebb.v1.SigningKeyRequest
+	18, // 43: ebb.v1.Control.Attach:output_type -> ebb.v1.FromController
+	16, // 44: ebb.v1.Control.SigningKey:output_type -> ebb.v1.SigningKeyResponse
+	43, // [43:45] is the sub-list for method output_type
+	41, // [41:43] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_control_proto_init() }
@@ -3044,7 +3069,7 @@ func file_ebb_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ebb_v1_control_proto_rawDesc), len(file_ebb_v1_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
