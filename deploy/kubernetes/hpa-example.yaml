@@ -22,5 +22,5 @@ spec:
           # With a Deployment for each zone, add the label ebb_zone.
           selector:
             matchLabels: {pool: model}
-        # The cores of one replica, as `ebb replicas` counts them.
-        target: {type: AverageValue, averageValue: "8"}
+        # The cores of one replica, as `ebb replicas` counts them: its proxy's --cores, and not its --slots.
+        target: {type: AverageValue, averageValue: "1"}

@@ -15,7 +15,7 @@ spec:
         serverAddress: http://prometheus.monitoring.svc:9090
         # With a Deployment for each zone, add ebb_zone="NAME" to the selector.
         query: sum(max by (ebb_zone) (ebb_advised_cores{pool="model"}))
-        # The cores of one replica, as `ebb replicas` counts them.
-        threshold: "8"
+        # The cores of one replica, as `ebb replicas` counts them: its proxy's --cores, and not its --slots.
+        threshold: "1"
         # There is no advice while a leader is elected. This keeps the replicas, where the default would read that as zero.
         ignoreNullValues: "false"

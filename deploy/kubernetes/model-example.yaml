@@ -34,6 +34,8 @@ spec:
             - --pool=model
             - --backend=http://127.0.0.1:8000
             - --slots=8
+            # Costs and advice count a replica as so many cores. keda.yaml and hpa-example.yaml divide by it.
+            - --cores=1
             - --health=/healthz
             # Relays dial this port with extra work. Clients never do.
             - --listen=:7420

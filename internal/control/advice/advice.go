@@ -4,7 +4,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/base/mono"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -39,9 +38,9 @@ type zone struct {
 	others float64
 
 	advised float64
-	// The best number has been well under the advice since lowSince, and at most lowMost.
-	lowSince mono.Time
-	lowMost  float64
+	// The best number has been well under the advice for lowFor, and at most lowMost.
+	lowFor  time.Duration
+	lowMost float64
 }
 
 // valuePerHour is what so many cores earn.
@@ -71,17 +70,17 @@ func (z *zone) best(p Pool) (cores float64) {
 }
 
 // follow moves the advice towards the best number, so that neither chance nor a short lull stops replicas.
-func (z *zone) follow(now mono.Time, best float64) {
-	switch z.lowMost = max(z.lowMost, best); {
+func (z *zone) follow(watched time.Duration, best float64) {
+	switch z.lowFor, z.lowMost = z.lowFor+watched, max(z.lowMost, best); {
 	case best > z.advised*(1+deadBand):
 		z.advised = best
 	case best >= z.advised*(1-deadBand):
-	case now.Sub(z.lowSince) >= fallAfter:
+	case z.lowFor >= fallAfter:
 		z.advised = z.lowMost
 	default:
 		return
 	}
-	z.lowSince, z.lowMost = now, 0
+	z.lowFor, z.lowMost = 0, 0
 }
 
 // describe gives the curve at each number of cores up to 8, and then at four to a doubling.

@@ -16,6 +16,8 @@ import (
 const (
 	// A curve is due firstGap after the first, and then ever less often, down to lastGap.
 	firstGap, lastGap = time.Second, 10 * time.Second
+	// One speaks for at most longestGap, which is more than all services take to have their turns. Demand was not watched for the rest, as in a stop.
+	longestGap = 40 * time.Second
 	// Each counts for at least leastWeight of the mean, which so rests on the last minute or so.
 	leastWeight = 0.25
 	// leastSpare keeps the advice finite for gates that offer next to nothing.
@@ -54,10 +56,10 @@ func (d *Demand) Learn(now mono.Time, p Pool, samples []Sample) {
 	p.Spare = max(p.Spare, leastSpare)
 	weight := max(2/float64(d.draws+1), leastWeight)
 	keepRate := min(math.Exp(-now.Sub(d.drawn).Seconds()/rateMemory.Seconds()), 1-weight)
-	d.pool, d.drawn, d.all = p, now, nil
+	d.pool, d.all = p, nil
 	rates := map[string]float64{}
 	for n, s := range samples {
-		z := d.zone(now, s.Zone)
+		z := d.zone(s.Zone)
 		wanted := s.Demand.Wanted()
 		if z.rate > 0 && z.wanted > 0 && wanted > 0 {
 			wanted = z.wanted + (wanted-z.wanted)*weight
@@ -72,12 +74,12 @@ func (d *Demand) Learn(now mono.Time, p Pool, samples []Sample) {
 	d.advise(now, rates)
 }
 
-func (d *Demand) zone(now mono.Time, name string) *zone {
+func (d *Demand) zone(name string) *zone {
 	if d.zones == nil {
 		d.zones = map[string]*zone{}
 	}
 	if d.zones[name] == nil {
-		d.zones[name] = &zone{lowSince: now}
+		d.zones[name] = &zone{}
 	}
 	return d.zones[name]
 }
@@ -86,13 +88,15 @@ func (d *Demand) known() bool { return d.trusted >= leastDraws }
 
 // advise gives each zone its rate of requests, and moves its advice.
 func (d *Demand) advise(now mono.Time, rates map[string]float64) {
+	watched := min(now.Sub(d.drawn), longestGap)
+	d.drawn = now
 	maps.DeleteFunc(d.zones, func(name string, z *zone) bool {
 		if z.rate = rates[name]; d.known() {
 			best := z.best(d.pool)
 			if d.pool.Held {
 				best = max(best, z.advised)
 			}
-			z.follow(now, best)
+			z.follow(watched, best)
 		}
 		return z.rate == 0 && z.advised == 0
 	})

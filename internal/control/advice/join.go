@@ -41,9 +41,9 @@ func (d *Demand) Join(now mono.Time, parts []*Demand) {
 	if p.Held = held; unvalued {
 		p.CostPerHour = 0
 	}
-	d.pool, d.drawn, d.trusted = p, now, leastDraws
+	d.pool, d.trusted = p, leastDraws
 	for name, rate := range rates {
-		z := d.zone(now, name)
+		z := d.zone(name)
 		z.gains, z.wanted = merge(gains[name]).times(1/rate), wanted[name]/rate
 	}
 	d.advise(now, rates)

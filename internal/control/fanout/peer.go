@@ -75,6 +75,8 @@ type gate struct {
 	notice, leased, opportunistic bool
 	// left says that it has disconnected, and moving that it will be at another relay.
 	left, moving bool
+	// cutOff says that it has left, other than by closing a connection on which it was still being heard.
+	cutOff bool
 	// delegated says that the leader needs none of its claims for now.
 	delegated bool
 
@@ -136,7 +138,7 @@ func (r *Relay) Leave(p *Peer, moving bool) {
 		return
 	}
 	if p.gate != nil {
-		p.gate.left, p.gate.moving = true, moving
+		p.gate.left, p.gate.moving, p.gate.cutOff = true, moving, moving || r.awake-p.heard > claimFor
 		r.announce(p)
 	} else {
 		p.service.clients--
@@ -232,7 +234,7 @@ func (r *Relay) announce(p *Peer) {
 	record := proto.CloneOf(g.hello)
 	record.Revision, record.Usable, record.Opportunistic = g.record.GetRevision()+1, usable, g.opportunistic
 	record.Cells, record.ZoneCells, record.Misfit, g.record = formed.GetCells(), formed.GetZoneCells(), misfit, record
-	record.Kept = !g.left
+	record.Kept, record.CutOff = !g.left, g.cutOff
 	r.publish(record)
 }
 

@@ -22,6 +22,7 @@ type Quota struct {
 	mu      sync.Mutex
 	lease   lease.Holding
 	caps    map[string]*capUse
+	totals  map[string]float64 // of the whole caps; a leader of 0.4 gives none
 	running int
 	// unsliced is set under a leader of 0.3, which gives relays no slices. The gates' own then enforce the caps.
 	unsliced bool
@@ -81,6 +82,10 @@ func (q *Quota) take(now mono.Time, o *ebbv1.Order, stages []*ebbv1.OrderStage, 
 			needs[i].room = needs[i].rise
 		}
 	})
+	// What no slice could hold is no demand, or it would win this relay the slices that others could use.
+	if slices.ContainsFunc(needs, func(n need) bool { total, known := q.totals[n.name]; return known && n.room > total }) {
+		return false
+	}
 	fits = true
 	for _, n := range needs {
 		slice := q.lease.Slice(now, n.name, q.plans.covers(mono.Time(o.Cutoff).Sub(now)))
@@ -186,7 +191,9 @@ func (q *Quota) claim(now mono.Time, span time.Duration, into *meter.Merger) *eb
 func (q *Quota) apply(now mono.Time, g *ebbv1.RelayGrant) (urgent bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.unsliced = g.GetOwnAllowance() == nil
+	if q.unsliced = g.GetOwnAllowance() == nil; q.unsliced || g.GetDelegation() != nil {
+		q.totals = g.GetDelegation().GetCaps()
+	}
 	worked, offer := q.lease.Grant().Share > 0, lease.OfferFrom(g.GetOffer())
 	if !q.unsliced && q.lease.Accept(now, offer, lease.AllowanceFrom(g.GetOwnAllowance())) {
 		q.plans.agree(offer.Request)

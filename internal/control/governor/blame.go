@@ -26,13 +26,16 @@ func (s *Scope) answer(e *endpoint, g *signal) bool {
 		trouble = &g.own.spell
 	}
 	// A slowdown that has gone in the leader's own probe is the leader's to follow up, before its watch for a relapse ends.
-	if trouble == nil || (g.kind != latency || !s.onTrial(g)) && e.leftToCells(g) {
+	if trouble == nil || s.services == nil && (g.kind != latency || !s.onTrial(g)) && e.leftToCells(g) {
 		return false
 	}
 	if trouble == g.spell && g.kind != starvation && g.over(g.reference()) == 0 { // It is passing, and any probe would seem to cure it.
 		return false
 	}
 	all := those(s.works, (*work).active)
+	if s.services != nil {
+		all = s.strangers(e, g, trouble)
+	}
 	suspects := s.suspects(e, g, trouble, all)
 	if len(suspects) == 0 {
 		return false
@@ -74,7 +77,7 @@ func (s *Scope) suspects(e *endpoint, g *signal, trouble *spell, all []*work) []
 	switch {
 	case s.credit <= 0:
 		return those(all, func(w *work) bool { return w.at != e && w.suffers() })
-	case g.kind == failures && e.unhandled >= cellsVerdictLasts || trouble.lasted >= bystanderWaits:
+	case g.kind == failures && (e.unhandled >= cellsVerdictLasts || s.services != nil) || trouble.lasted >= bystanderWaits:
 		return all
 	}
 	return those(all, func(w *work) bool { return w.at != e && (w.suffers() || w.grew()) })

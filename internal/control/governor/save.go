@@ -11,11 +11,8 @@ import (
 func (s *Scope) Save() *pb.SavedScope {
 	saved := &pb.SavedScope{}
 	for _, w := range s.works {
-		if w.state == resting || w.state == growing {
-			saved.Cuts = append(saved.Cuts, &pb.SavedCut{
-				Plan: w.plan, Endpoint: w.at.name, Evidence: w.evidence,
-				Limit: w.limit, Harmful: w.harmful, Whole: w.whole, Strikes: uint32(w.strikes), RestS: w.left.Seconds(),
-			})
+		if cut := w.save(); cut != nil {
+			saved.Cuts = append(saved.Cuts, cut)
 		}
 	}
 	for e, g := range s.signals() {
@@ -26,6 +23,17 @@ func (s *Scope) Save() *pb.SavedScope {
 		}
 	}
 	return saved
+}
+
+// save returns nil unless the plan has a lasting cut.
+func (w *work) save() *pb.SavedCut {
+	if w.state != resting && w.state != growing {
+		return nil
+	}
+	return &pb.SavedCut{
+		Plan: w.plan, Endpoint: w.at.name, Evidence: w.evidence,
+		Limit: w.limit, Harmful: w.harmful, Whole: w.whole, Strikes: uint32(w.strikes), RestS: w.left.Seconds(),
+	}
 }
 
 // Restore takes what a predecessor saved, which may be nil. A cell's has passed through a client, so it is checked.

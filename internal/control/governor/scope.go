@@ -15,17 +15,21 @@ import (
 type Scope struct {
 	lag, age          time.Duration
 	endpoints         []*endpoint
+	byName            map[string]*endpoint
+	room              int // for endpoints that have no plans
 	works             []*work
 	hosts             *signal
 	losses            []hostLoss // the latest, oldest first
 	checksFirstLevels bool
 	// credit is the time that probes for bystanders may still take.
 	credit time.Duration
+	// services has the latest step of each. It is nil except in [Across].
+	services map[string]ServiceStep
 }
 
 // NewScope returns a scope with no cuts. lag is the time from a decision until reports are wholly of requests that followed it.
 func NewScope(lag time.Duration) *Scope {
-	return &Scope{lag: lag, hosts: newSignal(starvation, ""), credit: lag}
+	return &Scope{lag: lag, hosts: newSignal(starvation, ""), credit: lag, byName: map[string]*endpoint{}, room: maxEndpoints}
 }
 
 // Step is what was reported since the last one.
@@ -45,11 +49,11 @@ type Step struct {
 // Advance takes a step. It reports whether a probe began or ended, which clients should hear of at once.
 func (s *Scope) Advance(step Step) (urgent bool) {
 	s.file(step.Endpoints)
-	elapsed, seconds := step.Elapsed, step.Covered.Seconds()
+	elapsed := step.Elapsed
 	s.age += elapsed
 	s.credit = min(s.credit+inSeconds(probeDuty*elapsed.Seconds()), s.lag)
 	for _, w := range s.works {
-		w.observe(elapsed, seconds, s.lag)
+		w.observe(elapsed, s.covered(w.at, step).Seconds(), s.lag)
 	}
 	working := slices.ContainsFunc(s.works, (*work).active)
 	observe := func(g *signal, level sample) {
@@ -61,7 +65,9 @@ func (s *Scope) Advance(step Step) (urgent bool) {
 		}
 	}
 	for _, e := range s.endpoints {
-		levels := e.observe(step, s.lag)
+		own := step
+		own.Covered = s.covered(e, step)
+		levels := e.observe(own, s.lag)
 		for k, g := range e.signals {
 			if s.checksFirstLevels && !g.checked && s.isBare(e) {
 				g.bare = g.bare.plus(levels[k])
@@ -74,7 +80,7 @@ func (s *Scope) Advance(step Step) (urgent bool) {
 	for e, g := range s.signals() {
 		urgent = g.probe == nil && s.answer(e, g) || urgent
 	}
-	s.raise(elapsed, seconds)
+	s.raise(step)
 	return urgent
 }
 
@@ -82,8 +88,11 @@ func (s *Scope) Advance(step Step) (urgent bool) {
 func (s *Scope) file(reports []*pb.EndpointReport) {
 	s.drop(func(w *work) bool { return !w.active() && w.unused > liftAfter })
 	s.endpoints = slices.DeleteFunc(s.endpoints, func(e *endpoint) bool {
-		idle := e.unused > forgetAfter || e.unused > workMemory && len(s.endpoints) >= maxEndpoints
-		return idle && e.signals[latency].probe == nil && e.signals[failures].probe == nil && !slices.ContainsFunc(s.works, func(w *work) bool { return w.at == e })
+		idle := e.unused > forgetAfter || e.unused > workMemory && len(s.endpoints) >= s.room
+		if idle && e.signals[latency].probe == nil && e.signals[failures].probe == nil && !slices.ContainsFunc(s.works, func(w *work) bool { return w.at == e }) {
+			delete(s.byName, e.name)
+		}
+		return s.byName[e.name] == nil
 	})
 	for _, e := range s.endpoints {
 		e.step = nil
@@ -106,14 +115,15 @@ func (s *Scope) file(reports []*pb.EndpointReport) {
 
 // endpoint returns nil for one that there is no room for.
 func (s *Scope) endpoint(name string, needed bool) *endpoint {
-	if i := slices.IndexFunc(s.endpoints, func(e *endpoint) bool { return e.name == name }); i >= 0 {
-		return s.endpoints[i]
+	if e := s.byName[name]; e != nil {
+		return e
 	}
-	if name == meter.BadName || len(s.endpoints) >= maxEndpoints && !needed {
+	if name == meter.BadName || len(s.endpoints) >= s.room && !needed {
 		return nil
 	}
-	s.endpoints = append(s.endpoints, newEndpoint(name, s.lag))
-	return s.endpoints[len(s.endpoints)-1]
+	e := newEndpoint(name, s.lag)
+	s.endpoints, s.byName[name] = append(s.endpoints, e), e
+	return e
 }
 
 // work returns one that is not kept, if there is no room.
@@ -142,7 +152,7 @@ func (s *Scope) signals() iter.Seq2[*endpoint, *signal] {
 
 // raise moves every limit. Plans that were cut for the same trouble grow one at a time, so that a relapse
 // names its cause. After a first cut for mild trouble they grow together, so that a wrong one is soon over.
-func (s *Scope) raise(elapsed time.Duration, seconds float64) {
+func (s *Scope) raise(step Step) {
 	for _, w := range s.works {
 		hasTurn := func(other *work) bool {
 			return other != w && other.cause == w.cause && other.state == growing && other.rising() && (!w.mild || max(w.strikes, other.strikes) > 1)
@@ -154,7 +164,7 @@ func (s *Scope) raise(elapsed time.Duration, seconds float64) {
 		case w.state == growing && w.rising() && w.probes == 0 && w.slowsAgain() && (!w.mild || w.clearlySlower()):
 			w.backOff()
 		default:
-			w.advance(elapsed, w.wanted(seconds), ratio(w.at.requests.rate(), w.load))
+			w.advance(step.Elapsed, w.wanted(s.covered(w.at, step).Seconds()), ratio(w.at.requests.rate(), w.load))
 		}
 	}
 }

@@ -48,6 +48,7 @@ const (
 	forgetAfter  = 10 * time.Minute
 	// These bound what clients can make a scope hold.
 	maxEndpoints, maxWorks, maxDoses = 256, 1024, 32
+	maxEndpointsAcross               = 4096
 )
 
 // mostRise is how far one probe moves the usual level, by kind. Worse trouble is tested again from time to time.

@@ -18,7 +18,7 @@ func (l *Leader) delegate() {
 	old := l.delegation
 	d := &ebbv1.Delegation{
 		Number: old.GetNumber(), RollCall: old.GetRollCall(), Stopped: l.settings.Stopped, StoppedPlans: l.settings.StoppedPlans(),
-		Zones: l.settings.Zones(), Recalled: l.recalled, Services: l.decided.services, LocatesGuests: true,
+		Zones: l.settings.Zones(), Recalled: l.recalled, Services: l.decided.services, LocatesGuests: true, Caps: l.caps.totals,
 	}
 	if d.Stopped && !old.GetStopped() || l.called != l.roll.Called() {
 		d.RollCall, l.called = d.RollCall+1, l.roll.Called()

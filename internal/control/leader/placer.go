@@ -102,6 +102,7 @@ func (l *Leader) adopt(now mono.Time, placements map[uint64]placement) {
 	l.placements, l.recalled = placements, nil
 	for _, r := range l.placer.listing.Records {
 		l.roll.Expect(now, r.GetId())
+		l.roll.Locate(r.GetId(), r.GetAddr(), !r.GetKept() && !r.GetUsable() && !r.GetCutOff())
 		if r.GetKept() && placements[r.GetId()].untold && l.roll.Delegated(r.GetId()) {
 			l.recalled = append(l.recalled, r.GetId())
 		}

@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"time"
@@ -10,8 +11,10 @@ import (
 )
 
 const (
-	// doubtLife is how long a gate that fell silent with extra work in hand is remembered.
+	// doubtLife is how long a relay, or a gate that has ended, is remembered if it had extra work in hand.
 	doubtLife = 2 * Max
+	// A gate that was cut off may run that work still. Up to maxLost of those are remembered, for lostLife: a host that has crashed looks the same.
+	lostLife, maxLost = 24 * time.Hour, 4096
 	// forgetEvery is how often the roll is searched for gates to forget.
 	forgetEvery = time.Second
 )
@@ -42,6 +45,9 @@ type member struct {
 	// listed says that a relay is connected to it. Otherwise heard is when one last was, or it last claimed.
 	listed bool
 	heard  mono.Time
+	// From its record: its address, and whether it has closed its connection for good.
+	addr   string
+	closed bool
 
 	license   license
 	leaseEnds mono.Time
@@ -133,16 +139,46 @@ func (r *Roll) List(now mono.Time, connected func(gate uint64) bool) {
 	}
 }
 
+// Locate notes a gate's address, and whether it is known to have closed.
+func (r *Roll) Locate(gate uint64, addr string, closed bool) {
+	if m := r.members[gate]; m != nil {
+		m.addr, m.closed = addr, closed
+	}
+}
+
 // Confirm records that a quorum confirmed this leader in a round begun at started.
 func (r *Roll) Confirm(started mono.Time) {
 	if r.confirmed = max(r.confirmed, started); r.confirmed.Sub(r.searched) < forgetEvery {
 		return
 	}
 	r.searched = r.confirmed
+	r.forget()
+}
+
+// forget drops the members that are gone, but for the gates that may still be running extra work.
+func (r *Roll) forget() {
+	drop := func(id uint64) {
+		delete(r.members, id)
+		r.gates = nil
+	}
+	var lost []uint64
+	taken := map[string]bool{}
 	for id, m := range r.members {
-		if silent := r.confirmed.Sub(m.heard); !m.listed && (silent > doubtLife || silent > Max && r.idle(m)) {
-			delete(r.members, id)
-			r.gates = nil
+		switch silent := r.confirmed.Sub(m.heard); {
+		case m.listed:
+			taken[m.addr] = m.addr != ""
+		case silent > Max && r.idle(m), silent > doubtLife && (m.relay || m.closed), silent > lostLife:
+			drop(id)
+		case silent > doubtLife:
+			lost = append(lost, id)
+		}
+	}
+	slices.SortFunc(lost, func(a, b uint64) int {
+		return cmp.Or(cmp.Compare(r.members[b].heard, r.members[a].heard), cmp.Compare(a, b))
+	})
+	for i, id := range lost {
+		if i >= maxLost || taken[r.members[id].addr] { // Another process has its port.
+			drop(id)
 		}
 	}
 }

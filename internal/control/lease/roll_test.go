@@ -61,7 +61,16 @@ func TestOnlyAGateThatSaysSoCountsAsStopped(t *testing.T) {
 		t.Errorf("once one has answered: %+v", got)
 	}
 	b.Confirm(at(doubtLife + 1))
-	if got := b.Progress(at(doubtLife + 1)); got != (Progress{Complete: true}) {
+	if got := b.Progress(at(doubtLife + 1)); got != (Progress{Gates: 2, Unheard: 2, Complete: true}) {
+		t.Errorf("while nothing shows that the others have ended: %+v", got)
+	}
+	b.Locate(1, "a:1", true)
+	b.Confirm(at(2 * doubtLife))
+	if got := b.Progress(at(2 * doubtLife)); got.Unheard != 1 {
+		t.Errorf("once one has closed: %+v", got)
+	}
+	b.Confirm(at(lostLife + 1))
+	if got := b.Progress(at(lostLife + 1)); got != (Progress{Complete: true}) {
 		t.Errorf("long after: %+v", got)
 	}
 }

@@ -158,7 +158,7 @@ func (g *group) served(atPool *[choose.MaxPools]float64, atCap *[choose.MaxCaps]
 
 // fullLoad is the load that runs on a pool when its price has just filled it. Where work is booked first, that is less than the supply.
 func (z *zone) fullLoad(d *demand, pool int) float64 {
-	return z.Pools[pool] * ratio(z.poolLoad(&d.units, pool), z.pricedLoad(d, pool))
+	return z.Pools[pool] * ratio(z.poolLoad(&d.units, pool), z.loadOf(allPlans, d, pool))
 }
 
 // freed returns the tiers with every open shard at no price.

@@ -40,11 +40,18 @@ type Attempt struct {
 }
 
 // Forecast starts from the present chances. zones and attempts stand in for the market's own.
-// Each turn rests on another part of the sample.
-func (m *Market) Forecast(pool int, zones []Zone, attempts []float64, turn int) *Forecast {
+// Any amount can be had of the pools in ample, at the prices there. Each turn rests on another part of the sample.
+func (m *Market) Forecast(pool int, zones []Zone, attempts []float64, ample map[int]float64, turn int) *Forecast {
 	stride := max((len(m.bids)+quickSample/2)/quickSample, 1)
 	f := &Forecast{m: m.trial(proto.CloneOf(m.terms), zones, turn%stride, stride, attempts), pool: pool}
-	f.m.limits.Fair, f.measured, f.chances = false, slices.Clone(f.m.options), f.Measured()
+	f.m.limits.Fair, f.m.limits.LiveFirst, f.m.limits.Overruns = false, false, [choose.MaxPlans]float64{}
+	f.measured, f.chances = slices.Clone(f.m.options), f.Measured()
+	for other, price := range ample {
+		f.m.ample |= 1 << other
+		for _, z := range f.m.zones {
+			z.prices[other] = price
+		}
+	}
 	f.m.solve(noPool)
 	return f
 }

@@ -1,6 +1,9 @@
 package market
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // Wanted returns the load that the n'th zone would put on a pool if that alone were free, in all and on each shard that has supply.
 func (m *Market) Wanted(n, pool int) (all float64, shards map[string]float64) {
@@ -16,7 +19,7 @@ func (m *Market) Wanted(n, pool int) (all float64, shards map[string]float64) {
 			}
 		}
 	}
-	all, shards = free.pricedLoad(&d, pool), map[string]float64{}
+	all, shards = free.loadOf(allPlans, &d, pool), map[string]float64{}
 	for _, s := range free.Shards[pool] {
 		shards[s.Name] = max(all-even, 0)*s.Traffic + even/float64(len(free.Shards[pool]))
 	}
@@ -43,4 +46,12 @@ func (z *zone) scratch() *zone {
 }
 
 // MeanSize is that of the requests that could get a plan.
-func (m *Market) MeanSize() float64 { return m.meanSize }
+func (m *Market) MeanSize(plan int) float64 {
+	var size, share float64
+	for i := range m.bids {
+		if b := &m.bids[i]; b.Plans&(1<<plan) != 0 {
+			size, share = size+b.share*b.Charged(plan), share+b.share
+		}
+	}
+	return cmp.Or(ratio(size, share), 1)
+}

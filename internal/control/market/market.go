@@ -37,6 +37,10 @@ type Market struct {
 	tolls  [choose.MaxPlans]float64
 	boosts [choose.MaxPlans]float64 // see group
 
+	contested contested
+	// ample is the set of pools that keep their prices, since any amount of them can be had at those.
+	ample uint16
+
 	segments []segmentDemand // in the order of the terms
 	// meanGain and meanSize are over all options, and give prices their scale.
 	meanGain, meanSize float64

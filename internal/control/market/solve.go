@@ -22,10 +22,12 @@ const noPool = -1
 // That can converge slowly where two resources limit the same plan, so the last
 // sweeps only raise, which leaves every load within its target.
 func (m *Market) solve(fixed int) {
+	m.contested = m.findContested()
+	moves := func(pool int) bool { return pool != fixed && m.ample&(1<<pool) == 0 }
 	var constraints []constraint
 	for _, z := range m.zones {
 		for i, target := range z.Pools {
-			if i != fixed && !closeIfEmpty(&z.prices[i], target) && !m.terms.Pools[i].Sharded {
+			if moves(i) && !closeIfEmpty(&z.prices[i], target) && !m.terms.Pools[i].Sharded {
 				constraints = append(constraints, z.poolConstraint(i, target, 1))
 			}
 		}
@@ -51,7 +53,7 @@ func (m *Market) solve(fixed int) {
 		}
 		for _, z := range m.zones {
 			for i, shards := range z.Shards {
-				if i != fixed && len(shards) > 0 && z.Pools[i] > 0 {
+				if moves(i) && len(shards) > 0 && z.Pools[i] > 0 {
 					before := z.prices[i]
 					moved = z.clearShards(i, z.Pools[i], shards, raiseOnly) || moved
 					forwarded, fanned := z.clearForwarded(i, z.Pools[i], before), z.clearFanOut(i, z.Pools[i], shards, before)
@@ -69,30 +71,37 @@ func (m *Market) solve(fixed int) {
 func (m *Market) fleetConstraints() (constraints []constraint) {
 	for k, target := range m.limits.Caps {
 		if !closeIfEmpty(&m.caps[k], target) {
-			load := func() float64 { d := m.demand(); return m.capLoad(&d.units, k) }
+			load := func() float64 { return m.capLoad(only(m.contested.caps[k].pay, m.demand().units), k) }
 			constraints = append(constraints, constraint{&m.caps[k], load, target, m.scale(m.capLoad(&oneOfEach, k))})
 		}
 	}
 	for i, most := range m.limits.Attempts {
-		if math.IsInf(most, 1) {
+		if math.IsInf(most, 1) && m.contested.yielding&(1<<i) == 0 {
 			m.tolls[i] = 0
 			continue
 		}
-		load := func() float64 { return m.Attempts()[i] }
-		constraints = append(constraints, constraint{&m.tolls[i], load, most, m.scale(1)})
+		load := func() float64 { return max(m.Attempts()[i]/most, m.crowding(i)) }
+		constraints = append(constraints, constraint{&m.tolls[i], load, 1, m.scale(1)})
 	}
 	for i, most := range m.limits.Coverage {
-		if segment := m.terms.Segments[i]; most < 1 && segment.Skip == 0 {
-			load := func() float64 { return m.mostCoverage(i) }
+		if segment, r := m.terms.Segments[i], m.contested.segments[i]; m.hasBar(i) {
+			if r.yield != 0 {
+				most *= 1 - darkBudget
+			}
+			load := func() float64 { return m.mostCoverage(r.pay, i) }
 			constraints = append(constraints, constraint{&segment.Bar, load, most, m.scale(ratio(1, m.meanSize))})
 		}
 	}
 	return constraints
 }
 
-// mostCoverage is the share of a segment's requests that attempt a plan, if all of them come to the cheapest
+func (m *Market) hasBar(segment int) bool {
+	return m.limits.Coverage[segment] < 1 && m.terms.Segments[segment].Skip == 0
+}
+
+// mostCoverage is the share of a segment's requests that attempt some plans, if all of them come to the cheapest
 // shard of the cheapest zone. Offers name neither, and a country or a tenant may well live on one.
-func (m *Market) mostCoverage(segment int) (most float64) {
+func (m *Market) mostCoverage(plans uint16, segment int) (most float64) {
 	var own []*bid
 	for i := range m.bids {
 		if m.bids[i].Segment == segment {
@@ -108,7 +117,7 @@ func (m *Market) mostCoverage(segment int) (most float64) {
 			}
 		}
 		var coverage float64
-		for _, attempts := range all.demand(1).attempts {
+		for _, attempts := range only(plans, all.demand(1).attempts) {
 			coverage += attempts
 		}
 		most = max(most, coverage)
@@ -136,16 +145,20 @@ func closeIfEmpty(price *float64, supply float64) (closed bool) {
 }
 
 func (z *zone) poolConstraint(pool int, target float64, stride int) constraint {
-	load := func() float64 { d := z.demand(stride); return z.pricedLoad(&d, pool) }
+	load := func() float64 { d := z.demand(stride); return z.loadOf(z.contested.pools[pool].pay, &d, pool) }
 	return constraint{&z.prices[pool], load, target, z.scale(max(z.poolLoad(&oneOfEach, pool), 1e-3))}
 }
 
-// pricedLoad is the load that a pool's price holds down.
-func (z *zone) pricedLoad(d *demand, pool int) float64 {
+// loadOf is the load of some plans that a pool's price holds down.
+func (z *zone) loadOf(plans uint16, d *demand, pool int) float64 {
+	units := d.units
 	if on := z.terms.Pools[pool]; on.Sharded || on.SlowReadUs != 0 {
-		return z.poolLoad(&d.asked, pool)
+		units = d.asked
 	}
-	return z.poolLoad(&d.units, pool)
+	for p, overrun := range z.limits.Overruns {
+		units[p] *= 1 + overrun
+	}
+	return z.poolLoad(only(plans, units), pool)
 }
 
 // clear moves the price until the load is near its target, or the price is zero.

@@ -53,13 +53,14 @@ func (m *Market) budgetExploration() {
 			closeIfEmpty(&z.prices[i], supply)
 		}
 	}
-	var explored [choose.MaxPlans]float64 // the size, for each request of any kind
+	var explored, attempts [choose.MaxPlans]float64 // the size and the number, for each request of any kind
 	live := 0.0
 	for p, plan := range m.terms.Plans {
 		if plan.Mode == pb.PlanMode_PLAN_MODE_LIVE {
 			live++
 			for i, segment := range m.terms.Segments {
-				explored[p] += segment.Plans[p].Explore * m.segments[i].offered[p]
+				explored[p] += segment.Plans[p].Explore * m.segments[i].offered[p] * (1 + m.limits.Overruns[p])
+				attempts[p] += segment.Plans[p].Explore * m.segments[i].eligible[p]
 			}
 		}
 	}
@@ -67,7 +68,7 @@ func (m *Market) budgetExploration() {
 		// Several plans share a resource, though seldom all of them.
 		scale := min(1, exploreBudget/math.Sqrt(live)/m.mostShareUsed(p, explored[p]))
 		if explored[p] > 0 {
-			scale = min(scale, exploreAllowance*m.limits.Attempts[p]*m.meanSize/(explored[p]*m.rate()))
+			scale = min(scale, exploreAllowance*m.limits.Attempts[p]/(attempts[p]*m.rate()))
 		}
 		explored[p] *= scale
 		for _, segment := range m.terms.Segments {

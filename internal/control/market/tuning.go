@@ -28,6 +28,8 @@ const (
 	// Explored work is worth little, so all of it may take at most exploreBudget of any resource,
 	// and exploreAllowance of a plan's attempts.
 	exploreBudget, exploreAllowance = 0.03, 0.1
+	// Dark plans may have darkBudget of a resource that live plans fill. That is within the room that is left under a cap.
+	darkBudget = 0.03
 	// exploreBid is explored work's value in the dispatcher's queue, as a multiple of the
 	// mean of the work that the plan normally gets.
 	exploreBid = 1.5

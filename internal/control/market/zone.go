@@ -33,6 +33,10 @@ type Limits struct {
 	Attempts []float64
 	// Coverage is the most of each segment's requests that may attempt a plan.
 	Coverage []float64
+	// Overruns is how much more of its pools each plan takes than its costs say, as a share of those.
+	Overruns [choose.MaxPlans]float64
+	// LiveFirst keeps dark plans to what live ones leave.
+	LiveFirst bool
 	// Fair gives equal parts of what is scarce to plans that are never offered together.
 	Fair bool
 }

@@ -19,7 +19,8 @@ import (
 // Belongings returns those of all the plans that the service knows of.
 func (b *Brain) Belongings() *pb.Belongings {
 	all := &pb.Belongings{Plans: b.accounts.save(), Withdrawals: b.values.withdrawn.save(b.plans), Governor: b.scope.Save(), Features: b.featureTerms()}
-	all.Governor.Verdicts = b.scope.Verdicts()
+	all.Governor.Verdicts, all.Governor.Cuts = b.scope.Verdicts(), append(all.Governor.Cuts, b.forOthers.Lasting...)
+	slices.SortStableFunc(all.Governor.Cuts, func(x, y *pb.SavedCut) int { return cmp.Compare(x.Limit, y.Limit) }) // Of two, the first is restored.
 	for _, p := range b.pools {
 		all.Pools = append(all.Pools, &pb.SavedPool{Name: p.Name, Share: p.share, CutBy: p.cutBy, Surplus: p.surplusShare})
 	}

@@ -58,6 +58,8 @@ type Output struct {
 	Needs []*cells.Need
 	// Uses has what the service wants of each pool and cap, if it shares any and has prices.
 	Uses map[Shared]map[cells.Site]Use
+	// Step, if not nil, is what the governor has just been told.
+	Step *governor.ServiceStep
 	// Save, if not nil, is the state to hand to a successor.
 	Save *pb.PolicyState
 }
@@ -80,6 +82,8 @@ type Brain struct {
 	values    values
 	frontEnds frontEndTest
 	scope     *governor.Scope
+	// forOthers is what holds the plans back for their harm to other services.
+	forOthers governor.Held
 	// cellCuts has what clients told of their cells' cuts in each of the last few steps.
 	cellCuts [][]*pb.CutStatus
 	// In the order of the configuration.
@@ -98,6 +102,8 @@ type Brain struct {
 	held     heldCutoffs
 
 	learnedAt, pricedAt, savedAt, tickAt mono.Time
+	// resumedAt is when supply has ramped up again after the last stop.
+	resumedAt mono.Time
 	// stale asks for new terms as soon as may be, and urgent for them to be pushed.
 	stale, urgent bool
 }
@@ -116,7 +122,7 @@ func New(cfg *config.Config, saved *pb.PolicyState, now mono.Time, seed uint64) 
 		values:    values{adopted: map[valueKey]value{}, withdrawn: withdrawals{}},
 		frontEnds: newFrontEndTest(),
 		scope:     governor.NewScope(reportCovers),
-		learnedAt: now, savedAt: now,
+		learnedAt: now, savedAt: now, resumedAt: now,
 		tickAt: now.Add(time.Duration(random.Int64N(int64(tick)))),
 	}
 	if saved.GetFormat() == stateFormat {
@@ -225,6 +231,7 @@ func (b *Brain) Estimates(_ mono.Time, e *pb.Estimates) {
 // Advance does whatever is due. It is cheap when nothing is, and should be
 // called after every input and at least every 100 ms.
 func (b *Brain) Advance(now mono.Time) Output {
+	b.out.Step = nil
 	if elapsed := now.Sub(b.learnedAt); elapsed >= step {
 		b.learn(now, elapsed)
 		b.learnedAt, b.stale = now, true
@@ -265,6 +272,7 @@ func (b *Brain) learn(now mono.Time, elapsed time.Duration) {
 	}
 	for i, p := range b.plans {
 		b.spend(p, elapsed, r, b.learnCosts(i, elapsed, r))
+		p.learnUse(elapsed, r)
 		p.learnChances(elapsed, r.GetClients(), b.inOutage(now, p))
 	}
 }

@@ -322,6 +322,8 @@ func (b *Brain) dearest(p int, zone string, item market.Item) cause {
 	pool, closed := b.pools[item.Pool], item.Closed
 	strictest := b.strictestZone(pool, zone)
 	switch {
+	case item.Toll && b.market.Yields(p):
+		return cause{"mode", b.plans[p].Name, "The mode of %s is dark, so it gets little more of a pool, a cap or a segment than live plans leave."}
 	case item.Toll && b.limitedTo(b.plans[p]) < b.mostAttempts(b.plans[p]):
 		return cause{"limit", b.plans[p].Name, "An operator has limited the plan. `ebb limit 100% --plan %s` lifts that."}
 	case item.Toll:

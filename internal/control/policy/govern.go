@@ -24,10 +24,32 @@ func (b *Brain) govern(elapsed time.Duration, r *pb.ClientReport) {
 	covered := time.Duration(ratio(r.GetClientSeconds(), b.traffic.clients) * float64(time.Second))
 	s := governor.Step{Elapsed: elapsed, Covered: covered, Endpoints: r.GetEndpoints(), ClientSeconds: r.GetClientSeconds(), Busy: b.fullestQueue()}
 	b.urgent = b.scope.Advance(s) || b.urgent
+	b.out.Step = new(b.scope.Shared(s))
 	b.cellCuts = keepLast(append(b.cellCuts, r.GetCuts()), int(reportCovers/step))
 	if r.GetRequests() > 0 {
 		b.grow(min(covered, reportCovers))
 	}
+}
+
+// HoldForOthers replaces the cuts for harm to other services. If it is urgent, a change reaches clients at once.
+func (b *Brain) HoldForOthers(held governor.Held, urgent bool) {
+	if len(held.Cuts)+len(b.forOthers.Cuts) > 0 {
+		b.stale, b.urgent = true, b.urgent || urgent
+	}
+	b.forOthers = held
+}
+
+// fleetCuts returns the leader's cuts. Of two on one plan and endpoint, the deeper holds.
+func (b *Brain) fleetCuts() []*pb.CutStatus {
+	all := b.scope.Cuts()
+	for _, c := range b.forOthers.Cuts {
+		if i := slices.IndexFunc(all, func(own *pb.CutStatus) bool { return own.Plan == c.Plan && own.Endpoint == c.Endpoint }); i < 0 {
+			all = append(all, c)
+		} else if c.Share < all[i].Share {
+			all[i] = c
+		}
+	}
+	return all
 }
 
 // unguarded is true in the lab's variant that withholds the leases' clock, to show what harm goes unseen without quiet periods or a governor.
@@ -79,7 +101,7 @@ func (b *Brain) cuts() []*pb.CutStatus {
 	local := slices.Concat(b.cellCuts...)
 	slices.Reverse(local)
 	slices.SortStableFunc(local, byScope)
-	own := b.scope.Cuts()
+	own := b.fleetCuts()
 	for _, p := range b.plans {
 		if p.allowance.Harms() {
 			own = append(own, b.scope.Slowdowns(p.Name)...)

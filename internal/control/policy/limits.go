@@ -8,6 +8,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/base/spelling"
 	"github.com/lanternfeed/ebb/internal/control/cells"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
 // Limits are an operator's, as shares of spare capacity, by the spelling.Key of a plan or a zone. A stop is a limit of 0.
@@ -70,6 +71,10 @@ func (b *Brain) limitedTo(p *plan) float64 {
 	if !limited {
 		return most
 	}
+	if p.Mode == pb.PlanMode_PLAN_MODE_LIVE {
+		limit /= 1 + exploreAllowance // Exploration comes on top.
+	}
+	size := b.market.MeanSize(slices.Index(b.plans, p))
 	for _, stage := range p.Stages {
 		var spareMs, costMs float64
 		for _, on := range b.pools {
@@ -79,7 +84,7 @@ func (b *Brain) limitedTo(p *plan) float64 {
 		}
 		for j, other := range p.Stages {
 			if other.Pool == stage.Pool {
-				costMs += p.costMs(j) * b.market.MeanSize()
+				costMs += p.attemptMs(j, size)
 			}
 		}
 		most = min(most, max(limit*ratio(spareMs, costMs), 1e-9))

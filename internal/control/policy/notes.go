@@ -15,10 +15,7 @@ const maxNotes = 5
 // notes points out what would otherwise go wrong without a word.
 func (b *Brain) notes() (all []string) {
 	for _, kind := range [][]string{b.values.withdrawn.guardrailNotes(b.plans), b.values.biases(b.plans), b.strayGates(), b.strayShards(), b.unusedNames(), b.missingWorths()} {
-		all = append(all, kind[:min(len(kind), maxNotes)]...)
-		if more := len(kind) - maxNotes; more > 0 {
-			all = append(all, fmt.Sprintf("There are %d more like that.", more))
-		}
+		all = append(all, firstFew(kind)...)
 	}
 	if len(b.traffic.segments) >= config.MaxSegments {
 		all = append(all, fmt.Sprintf("Requests name %d segments or more. Further ones are measured and decided together, unless the configuration lists them.", config.MaxSegments))
@@ -27,6 +24,13 @@ func (b *Brain) notes() (all []string) {
 		all = append(all, fmt.Sprintf("Requests name %d endpoints or more. Further ones may get no extra work, unless the configuration lists them.", meter.MaxEndpoints))
 	}
 	return all
+}
+
+func firstFew(notes []string) []string {
+	if more := len(notes) - maxNotes; more > 0 {
+		return append(notes[:maxNotes], fmt.Sprintf("There are %d more like that.", more))
+	}
+	return notes
 }
 
 // strayGates points out gates whose pool or shard is at odds with the configuration. Either may be the one that is wrong.
@@ -64,21 +68,33 @@ func (b *Brain) strayShards() (notes []string) {
 	return notes
 }
 
-// unusedNames points out settings that no request has met.
-func (b *Brain) unusedNames() (notes []string) {
-	if b.market == nil || len(b.cfg.Services) > 0 { // They may be meant for another service.
+// unusedNames points out the service's own settings that no request has met.
+func (b *Brain) unusedNames() []string {
+	if len(b.cfg.Services) > 0 { // The rest may be meant for another service.
+		return unusedIn(&config.Config{Endpoints: b.cfg.Services[0].Endpoints}, b)
+	}
+	return unusedIn(b.cfg, b)
+}
+
+// UnusedNames points out the settings for all services that no request of any has met.
+func UnusedNames(cfg *config.Config, services ...*Brain) []string {
+	return firstFew(unusedIn(cfg, services...))
+}
+
+func unusedIn(cfg *config.Config, services ...*Brain) (notes []string) {
+	if !slices.ContainsFunc(services, func(b *Brain) bool { return b.market != nil }) {
 		return nil
 	}
-	const unused = "The configuration lists the %s %q, which no recent request names."
-	for _, s := range b.cfg.Segments {
-		if b.traffic.segments[spelling.Key(s.Name)] == nil {
-			notes = append(notes, fmt.Sprintf(unused, "segment", s.Name))
+	note := func(kind, name string, seen func(*Brain) bool) {
+		if !slices.ContainsFunc(services, seen) {
+			notes = append(notes, fmt.Sprintf("The configuration lists the %s %q, which no recent request names.", kind, name))
 		}
 	}
-	for _, e := range b.cfg.Endpoints {
-		if _, _, seen := spelling.Find(b.endpoints, e.Name); !seen {
-			notes = append(notes, fmt.Sprintf(unused, "endpoint", e.Name))
-		}
+	for _, s := range cfg.Segments {
+		note("segment", s.Name, func(b *Brain) bool { return b.traffic.segments[spelling.Key(s.Name)] != nil })
+	}
+	for _, e := range cfg.Endpoints {
+		note("endpoint", e.Name, func(b *Brain) bool { _, _, seen := spelling.Find(b.endpoints, e.Name); return seen })
 	}
 	return notes
 }

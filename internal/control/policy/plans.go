@@ -28,6 +28,7 @@ type plan struct {
 	finishedClass int     // of the mean size of the latest requests to finish
 	bySize        [choose.SizeClasses]*classWork
 	forwarding    forwarding
+	use           use
 	// onCores is the core-seconds, for each second of its latest work.
 	onCores stageWork
 
@@ -58,7 +59,7 @@ func (p *plan) adopt(c config.Plan) bool {
 		return false
 	}
 	if !reflect.DeepEqual(c.Stages, p.Stages) {
-		p.costs, p.forwarding = newPlan(c).costs, forwarding{}
+		p.costs, p.forwarding, p.use = newPlan(c).costs, forwarding{}, use{}
 		clear(p.bySize[:])
 	}
 	if !slices.EqualFunc(c.Stages, p.Stages, func(a, b config.Stage) bool { return a.Pool == b.Pool && a.Or == b.Or }) {

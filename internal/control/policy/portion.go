@@ -34,8 +34,13 @@ func (b *Brain) SetPortion(p Portion) {
 	b.portion, b.traffic.room, b.traffic.countsUntimed = p, int(sampleSize*p.Sample), len(p.Of) > 0
 }
 
-// Rate is the requests a second that the service is offered.
-func (b *Brain) Rate() float64 { return b.traffic.rate() }
+// Rate is the requests a second for which the service may want extra work.
+func (b *Brain) Rate() float64 {
+	if b.traffic.wantsNothing() {
+		return 0
+	}
+	return b.traffic.rate()
+}
 
 func orWhole[K comparable](parts map[K]float64, key K) float64 {
 	if part, ok := parts[key]; ok {
@@ -52,13 +57,16 @@ func (b *Brain) clear(now mono.Time, whole []float64, limits market.Limits) {
 	}
 	for i, p := range b.plans {
 		limits.Attempts[i] = min(limits.Attempts[i], b.limitedTo(p))
+		if len(b.portion.Of) > 0 || b.limited() { // Otherwise it takes nothing that is another's, and dispatchers sort it out.
+			limits.Overruns[i] = p.overrun()
+		}
 	}
 	zones, lots := b.rationed(whole, b.zoneAllows)
 	b.market.Clear(now, zones, limits)
 	if b.unlimited = b.market.Zones(); b.limited() {
 		b.unlimited, _ = b.rationed(whole, b.liftsLimit)
 	}
-	if len(b.portion.Of) == 0 {
+	if b.out.Uses = nil; len(b.portion.Of) == 0 || b.traffic.wantsNothing() {
 		return
 	}
 	b.out.Uses = map[Shared]map[cells.Site]Use{}

@@ -15,7 +15,7 @@ import (
 // several steps of pricing. Output.Needs and the advice rest on it.
 // A stop leaves the advice as it was, since replicas are slow to come back. It ignores limits, which more replicas would only undo.
 func (b *Brain) DrawCurves(now mono.Time) bool {
-	if b.allowed() == 0 || b.market == nil && !b.traffic.idle() {
+	if b.allowed() == 0 || now < b.resumedAt || b.market == nil && !b.traffic.idle() {
 		return false
 	}
 	for range b.pools {
@@ -28,6 +28,9 @@ func (b *Brain) DrawCurves(now mono.Time) bool {
 	}
 	return false
 }
+
+// Idle reports whether no request has been heard of for a while.
+func (b *Brain) Idle() bool { return b.traffic.idle() }
 
 func (b *Brain) facts(p *pool) advice.Pool {
 	facts := advice.Pool{Spare: p.spare(&p.resource), Booking: overbookOpportunistic, CoreShare: 1}
@@ -59,7 +62,28 @@ func (b *Brain) sampleDemand(pool, turn int) (samples []advice.Sample) {
 			layout.Cells[w.Zone]++
 		}
 	}
-	return p.demand.Draw(b.market.Forecast(pool, b.unlimited, attempts, turn), b.facts(p), layout, turn)
+	return p.demand.Draw(b.market.Forecast(pool, b.unlimited, attempts, b.partners(p), turn), b.facts(p), layout, turn)
+}
+
+// partners returns the other pools of replicas that some plan needs beside this one, by their place, with what a millisecond
+// of each costs. They are advised too, so their present size must not hold this one's demand down, or neither would ever grow.
+func (b *Brain) partners(of *pool) map[int]float64 {
+	prices := map[int]float64{}
+	for i, other := range b.pools {
+		var needed, standsIn bool
+		for _, p := range b.plans {
+			for _, s := range p.Stages {
+				if p.Mode != pb.PlanMode_PLAN_MODE_OFF && p.runsOn(of.Name) {
+					needed = needed || s.Pool == other.Name
+					standsIn = standsIn || s.Pool == other.Name && s.Or == of.Name || s.Pool == of.Name && s.Or == other.Name
+				}
+			}
+		}
+		if facts := b.facts(other); other != of && other.Opportunistic && needed && !standsIn {
+			prices[i] = ratio(facts.CostPerHour*facts.CoreShare, facts.Spare*millis(time.Hour))
+		}
+	}
+	return prices
 }
 
 // learnMoves counts the work that came to a pool to be in time, and not for its price.
@@ -111,7 +135,7 @@ func (b *Brain) Advice(pool string, demand *advice.Demand) []*pb.Advice {
 
 // needs says where each pool's replicas are wanted.
 func (b *Brain) needs(t *pb.Terms) (needs []*cells.Need) {
-	if b.market == nil || b.allowed() == 0 {
+	if b.market == nil || b.allowed() == 0 || b.traffic.wantsNothing() {
 		return nil
 	}
 	var rate float64

@@ -53,13 +53,22 @@ func (b *Brain) Status(now mono.Time) *pb.PolicyStatus {
 			Price: named(b.out.Terms.GetCaps(), c.Name).GetPrice(),
 		})
 	}
-	var used, wasted float64
-	for i, p := range b.plans {
+	for i := range b.plans {
 		s.Plans = append(s.Plans, b.planStatus(i, recent))
-		used, wasted = used+p.recent.used, wasted+p.recent.wasted()
 	}
-	s.WastedShare = ratio(wasted, used)
+	s.WastedShare = WastedShare(b)
 	return s
+}
+
+// WastedShare is the part of some services' recent extra CPU that reached no enhanced reply.
+func WastedShare(services ...*Brain) float64 {
+	var used, wasted float64
+	for _, b := range services {
+		for _, p := range b.plans {
+			used, wasted = used+p.recent.used, wasted+p.recent.wasted()
+		}
+	}
+	return ratio(wasted, used)
 }
 
 // stolen is the share of reserved cores' time that hypervisors take.

@@ -23,7 +23,7 @@ func (b *Brain) price(now mono.Time) *pb.Terms {
 		return t
 	}
 	b.writeWorths(t)
-	limits.Fair = !b.valued()
+	limits.Fair, limits.LiveFirst = !b.valued(), true
 	b.market = market.New(t, b.traffic.sample, b.market)
 	b.shareGrowth(t)
 	for _, p := range b.plans {
@@ -40,7 +40,7 @@ func (b *Brain) price(now mono.Time) *pb.Terms {
 
 // draft returns terms with everything but prices.
 func (b *Brain) draft(now mono.Time) *pb.Terms {
-	t := &pb.Terms{Stopped: b.stopped, UserHoldout: b.cfg.Measure.UserHoldout, QuietPeriods: b.frontEnds.periods(), Cuts: b.scope.Cuts()}
+	t := &pb.Terms{Stopped: b.stopped, UserHoldout: b.cfg.Measure.UserHoldout, QuietPeriods: b.frontEnds.periods(), Cuts: b.fleetCuts()}
 	rate := max(b.traffic.rate(), 1e-9)
 	t.SampleRate = min(b.portion.Tokens*b.cfg.Measure.MaxTokensPerSecond/rate, 1)
 	t.SurveyRate = min(b.portion.Sample*surveysPerSecond/rate, 1)
@@ -80,6 +80,9 @@ func (b *Brain) draft(now mono.Time) *pb.Terms {
 // A successor's ramps start where its predecessor's terms stood: at the top.
 func (b *Brain) supply(now mono.Time, t *pb.Terms, ready bool) (pools []float64, limits market.Limits) {
 	limit, inherited := b.allowed(), b.handover != nil
+	if limit == 0 {
+		b.resumedAt = now.Add(step + raiseRamp + step)
+	}
 	if !ready {
 		limit = 0
 	}

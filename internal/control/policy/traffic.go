@@ -33,6 +33,8 @@ type traffic struct {
 	clients  float64
 	// heard is the time since the first request, and sinceRequest since the last.
 	heard, sinceRequest time.Duration
+	// sinceOn is the time since the last request of a client that was not switched off.
+	sinceOn time.Duration
 
 	segments   map[string]*segmentTraffic // by spelling.Key
 	configured map[string]bool            // likewise
@@ -90,9 +92,24 @@ func (t *traffic) present() bool { return t.requests.Present() }
 // idle reports whether requests have stopped coming.
 func (t *traffic) idle() bool { return t.sinceRequest >= idleAfter }
 
+// wantsNothing reports whether the clients are all gone, idle or switched off. Prices go on counting them, in case they return, but other services need not.
+func (t *traffic) wantsNothing() bool { return t.sinceOn >= idleAfter }
+
+func switchedOff(r *pb.ClientReport) (requests uint64) {
+	for _, e := range r.GetEndings() {
+		if choose.Reason(e.Reason) == choose.Off {
+			requests += e.Count
+		}
+	}
+	return requests
+}
+
 func (t *traffic) learn(now mono.Time, elapsed time.Duration, r *pb.ClientReport) {
 	if t.sinceRequest += elapsed; r.GetRequests() > 0 {
 		t.sinceRequest = 0
+	}
+	if t.sinceOn += elapsed; r.GetRequests() > switchedOff(r) {
+		t.sinceOn = 0
 	}
 	if t.heard > 0 || r.GetRequests() > 0 {
 		t.heard += elapsed

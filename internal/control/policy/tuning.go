@@ -110,6 +110,9 @@ const (
 	// that goes further back.
 	costMemory = time.Second
 	costUnits  = 20
+	// Its use rests on useMemory and useAttempts in the same way. That is longer, since gates and clients report at different times.
+	useMemory   = 2 * time.Second
+	useAttempts = 20
 	// A stage that has been refused or priced out, and has not run, for costTrusted sees its cost fade, with the memory costDoubt, to the
 	// declared one. It fades further while attempts are as tight as refusedTightness, where dispatchers begin to refuse.
 	costTrusted, costDoubt = 3 * time.Second, 1500 * time.Millisecond

@@ -27,6 +27,7 @@ func (a *All) Hear(now mono.Time, req *pb.RelayRequest, savedEpoch uint64) {
 			s.InForce(now, termsNumber)
 		}
 	}
+	a.noteRelay(now)
 	hear(a.list[0], a.keepCommon(req.GetReport()), req.GetTermsEpoch(), req.GetTermsNumber())
 	maps.DeleteFunc(a.strays, func(_ string, at mono.Time) bool { return now.Sub(at) > strayFor })
 	for _, each := range req.GetServices() {

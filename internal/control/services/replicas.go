@@ -16,14 +16,26 @@ import (
 // drawEvery keeps demand curves to about a tenth of a core, however many services there are.
 const drawEvery = 125 * time.Millisecond
 
-// drawCurves gives the turn to the next service that has a curve due.
+// Relays count as out of touch after relaysSilent. Once they are back, clients have clientsReturn to find them.
+const relaysSilent, clientsReturn = 3 * time.Second, 10 * time.Second
+
+// noteRelay notes that one has been heard.
+func (a *All) noteRelay(now mono.Time) {
+	if now >= a.inTouchUntil {
+		a.inTouchSince = now
+	}
+	a.inTouchUntil = now.Add(relaysSilent)
+}
+
+// drawCurves gives the turn to the next service that has a curve due. Silence is a lack of demand only if requests would have been heard of.
 func (a *All) drawCurves(now mono.Time) {
-	if now.Sub(a.drawnAt) < drawEvery {
+	if now.Sub(a.drawnAt) < drawEvery || now >= a.inTouchUntil {
 		return
 	}
 	a.drawnAt = now
 	for range a.list {
-		if a.drawn = (a.drawn + 1) % len(a.list); a.list[a.drawn].DrawCurves(now) {
+		a.drawn = (a.drawn + 1) % len(a.list)
+		if s := a.list[a.drawn]; (!s.Idle() || now.Sub(a.inTouchSince) >= clientsReturn) && s.DrawCurves(now) {
 			a.joinDemands(now)
 			return
 		}

@@ -17,6 +17,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/control/advice"
 	"github.com/lanternfeed/ebb/internal/control/binning"
 	"github.com/lanternfeed/ebb/internal/control/cells"
+	"github.com/lanternfeed/ebb/internal/control/governor"
 	"github.com/lanternfeed/ebb/internal/control/market"
 	"github.com/lanternfeed/ebb/internal/control/meter"
 	"github.com/lanternfeed/ebb/internal/control/policy"
@@ -56,8 +57,12 @@ type All struct {
 	// drawn is the last service to have had its turn at drawing demand curves, at drawnAt.
 	drawn   int
 	drawnAt mono.Time
+	// Relays have been heard since inTouchSince, and count as in touch until inTouchUntil.
+	inTouchSince, inTouchUntil mono.Time
 	// joint is the demand of all services together, for each pool of replicas that they share.
-	joint map[string]*advice.Demand
+	joint      map[string]*advice.Demand
+	across     *governor.Across
+	governedAt mono.Time
 	// strays are the services that clients state and the configuration lacks, and when they last did.
 	strays map[string]mono.Time
 }
@@ -68,12 +73,13 @@ type service struct {
 	config  *config.Config
 	portion policy.Portion
 	out     policy.Output
-	saved   *pb.PolicyState // the latest, or nil
+	saved   *pb.PolicyState        // the latest, or nil
+	steps   []governor.ServiceStep // those that governAcross has yet to take
 }
 
 // New starts a leader's policies. saved is the last state that a predecessor gave out, or nil.
 func New(now mono.Time, s Settings, saved *pb.PolicyState, seed uint64) *All {
-	a := &All{seed: seed, common: meter.NewMerger(seed), sharedAt: now, savedAt: now, strays: map[string]mono.Time{}}
+	a := &All{seed: seed, common: meter.NewMerger(seed), sharedAt: now, savedAt: now, inTouchUntil: now, governedAt: now, strays: map[string]mono.Time{}}
 	a.configure(now, s, statesIn(saved))
 	a.Set(now, s)
 	return a
@@ -122,7 +128,9 @@ func (a *All) configure(now mono.Time, settings Settings, states map[string]*pb.
 		}
 	}
 	a.handOut(now, held)
+	former := a.settings.Config
 	a.settings = settings
+	a.reconfigureAcross(former)
 	a.findShared()
 	a.findJoint()
 	a.divide(now)
@@ -196,6 +204,7 @@ func (a *All) Advance(now mono.Time) (changes []Change, save *pb.PolicyState) {
 			s.saved, a.unsaved = out.Save, true
 		}
 	}
+	a.governAcross(now)
 	a.drawCurves(now)
 	if a.unsaved && now.Sub(a.savedAt) >= saveGap {
 		save, a.savedAt, a.unsaved = a.save(), now, false

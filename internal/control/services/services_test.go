@@ -42,6 +42,16 @@ type tenant struct {
 	meter             *meter.Client
 	terms             *pb.Terms
 	attempts          float64 // a second, in the last run
+	// These may be nil. prepare changes a request, and end what becomes of it.
+	prepare func(*choose.Input)
+	end     func(choose.Decision, *result)
+}
+
+// result is what becomes of one request.
+type result struct {
+	ending         choose.Reason
+	work, baseline time.Duration
+	fails          bool
 }
 
 type world struct {
@@ -53,6 +63,8 @@ type world struct {
 	saved    *pb.PolicyState
 	tenants  []*tenant
 	reach    []cells.Reach // where the gates are, or nil
+	surplus  float64       // the part of their time that is not core time
+	unheard  bool          // no relay reaches the leader
 }
 
 func newWorld(t *testing.T, text string, names ...string) *world {
@@ -97,7 +109,13 @@ func (w *world) run(d time.Duration) {
 			req.Services = append(req.Services, &pb.ServiceRequest{Name: n.name, Report: &pb.Report{Clients: r}})
 		}
 		req.Report = &pb.Report{Pools: []*pb.PoolReport{{Name: "model", Gates: gates.Drain(round, 0, cores*round, cores)}}}
-		w.all.Hear(w.now, req, 0)
+		use := req.Report.Pools[0].Gates.Use
+		if use.Surplus = w.surplus * use.Total; len(live) == 0 {
+			req.Report = nil
+		}
+		if !w.unheard {
+			w.all.Hear(w.now, req, 0)
+		}
 		changes, save := w.all.Advance(w.now)
 		if save != nil {
 			w.saved = proto.CloneOf(save)
@@ -126,13 +144,26 @@ func termsIn(t *pb.Terms, zone string) *pb.Terms {
 func (w *world) serve(n *tenant, gates *meter.Gate) (attempts float64) {
 	for i := range int(n.rate * round.Seconds()) {
 		in := choose.Input{Endpoint: fmt.Sprint(n.name, i%n.endpoints), Shard: n.shard, Segment: n.segment, Hints: []choose.Hint{{Plan: n.name, Value: n.unit * w.rnd.ExpFloat64()}}}
-		d := n.chooser.Decide(w.now, &in, w.rnd.Uint64())
-		ending := d.Reason
-		if d.Plan != nil {
-			ending, attempts = choose.Enhanced, attempts+1
-			gates.Extra(d.Plan.Name, "model", 1, cost, true)
+		if n.prepare != nil {
+			n.prepare(&in)
 		}
-		n.meter.Observe(&in, d, time.Duration(80e6*math.Exp(0.4*w.rnd.NormFloat64())), ending, 0)
+		d := n.chooser.Decide(w.now, &in, w.rnd.Uint64())
+		r := result{ending: d.Reason, work: time.Duration(float64(cost) * in.Units()), baseline: time.Duration(80e6 * math.Exp(0.4*w.rnd.NormFloat64()))}
+		if d.Plan != nil {
+			r.ending = choose.Enhanced
+		}
+		if n.end != nil {
+			n.end(d, &r)
+		}
+		if r.ending.Attempted() {
+			attempts++
+			gates.Extra(d.Plan.Name, "model", in.Units(), r.work, r.ending != choose.Late)
+		}
+		if r.fails {
+			n.meter.Failed(&in, d, r.ending)
+		} else {
+			n.meter.Observe(&in, d, r.baseline, r.ending, 0)
+		}
 	}
 	return attempts
 }

@@ -39,12 +39,22 @@ func (a *All) Status(now mono.Time, name string) (*pb.PolicyStatus, []*pb.Servic
 	}
 	all := join(each)
 	if len(described) > 1 {
-		all.Advice = a.withJointAdvice(all.Advice)
+		all.Advice, all.WastedShare = a.withJointAdvice(all.Advice), policy.WastedShare(a.brains()...)
+	}
+	if len(a.list) > 1 {
+		all.Notes = append(all.Notes, policy.UnusedNames(a.settings.Config, a.brains()...)...)
 	}
 	for _, stray := range slices.Sorted(maps.Keys(a.strays)) {
 		all.Notes = append(all.Notes, fmt.Sprintf("Clients state the service %q, which no plan names, so they count as the default service.", stray))
 	}
 	return all, list, nil
+}
+
+func (a *All) brains() (all []*policy.Brain) {
+	for _, s := range a.list {
+		all = append(all, s.Brain)
+	}
+	return all
 }
 
 func some(names []string) string {
@@ -92,13 +102,13 @@ func join(each []*pb.PolicyStatus) *pb.PolicyStatus {
 	}
 	for _, s := range each {
 		weight := s.RequestsPerS / max(sum.RequestsPerS, 1e-9)
-		sum.Coverage, sum.WastedShare = sum.Coverage+weight*s.Coverage, sum.WastedShare+weight*s.Coverage*s.WastedShare
+		sum.Coverage += weight * s.Coverage
 		for reason, share := range s.Reasons {
 			sum.Reasons[reason] += weight * share
 		}
 	}
 	all.Clients, all.RequestsPerS, all.GuardLimit, all.Slowdown, all.Stolen = sum.Clients, sum.RequestsPerS, sum.GuardLimit, sum.Slowdown, sum.Stolen
-	all.Coverage, all.WastedShare, all.Reasons = sum.Coverage, sum.WastedShare/max(sum.Coverage, 1e-9), sum.Reasons
+	all.Coverage, all.Reasons = sum.Coverage, sum.Reasons
 
 	all.Endpoints = distinct(all.Endpoints, func(e *pb.EndpointStatus) [2]string { return [2]string{e.Name} })
 	all.Resources = distinct(all.Resources, func(r *pb.ResourceStatus) [2]string { return [2]string{r.Pool, r.Shard} })

@@ -1,0 +1,61 @@
+package services
+
+import (
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/control/census"
+	"github.com/lanternfeed/ebb/internal/control/governor"
+	"github.com/lanternfeed/ebb/internal/ops/config"
+)
+
+const (
+	// Harm across services is judged at the pace of each one's own governor.
+	harmStep, harmLag = census.Step, 3 * census.Step
+	// Services take their steps at other times than that, so up to waitingSteps of each may wait.
+	waitingSteps = 2
+)
+
+// governAcross looks for the harm that one service's plans do to another, if that is due.
+func (a *All) governAcross(now mono.Time) {
+	for _, s := range a.list {
+		if s.out.Step != nil {
+			s.steps = append(s.steps[max(len(s.steps)+1-waitingSteps, 0):], *s.out.Step)
+		}
+	}
+	elapsed := now.Sub(a.governedAt)
+	if elapsed < harmStep {
+		return
+	}
+	if a.governedAt = now; len(a.list) == 1 {
+		return
+	}
+	steps := map[string]governor.ServiceStep{}
+	for _, s := range a.list {
+		if len(s.steps) > 0 {
+			steps[s.name], s.steps = s.steps[0], s.steps[1:]
+		}
+	}
+	a.hold(a.across.Advance(elapsed, steps))
+}
+
+func (a *All) hold(urgent bool) {
+	held := a.across.Held()
+	for _, s := range a.list {
+		s.HoldForOthers(held[s.name], urgent)
+	}
+}
+
+// reconfigureAcross takes the configuration that the services had, which may be nil. A plan that has moved has taken its cuts along.
+func (a *All) reconfigureAcross(before *config.Config) {
+	if before == nil || len(before.Services) == 0 || len(a.list) == 1 {
+		a.across = governor.NewAcross(harmLag)
+		for _, s := range a.list {
+			a.across.RestoreLevels(s.name, s.Belongings().Governor)
+		}
+	}
+	a.across.Forget(func(name string) bool {
+		was, _ := before.Plan(name)
+		is, configured := a.settings.Config.Plan(name)
+		return !configured || is.Version != was.Version || is.Service != was.Service
+	})
+	a.hold(false)
+}

@@ -1,0 +1,117 @@
+package services
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
+	"github.com/lanternfeed/ebb/internal/client/choose"
+	"github.com/lanternfeed/ebb/internal/control/cells"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// harmWorld has two services whose governors are on. harm is told of each request of the
+// victim, with the attempts of the plan a in the last round. That plan goes live when the function returns.
+func harmWorld(t *testing.T, victim int, harm func(w *world, perSecond float64, r *result)) *world {
+	w := newWorld(t, strings.Replace(twoServices, "live", "shadow", 1), "a", "b")
+	w.reach = []cells.Reach{{Cores: 100}}
+	w.all.SetClock(w.now, 1)
+	counts := map[mono.Time]float64{}
+	for i, n := range w.tenants {
+		n.rate, n.end = 600, func(d choose.Decision, r *result) {
+			if d.Plan != nil && d.Plan.Name == "a" {
+				counts[w.now]++
+			}
+			if r.baseline /= 4; i == victim {
+				harm(w, counts[w.now.Add(-round)]/round.Seconds(), r)
+			}
+		}
+	}
+	w.run(30 * time.Second)
+	w.parse(twoServices)
+	return w
+}
+
+// harmedFor runs for some seconds, and counts those in which the plan a was well past 200 attempts.
+func (w *world) harmedFor(seconds int) (harmed int) {
+	for range seconds {
+		if w.run(time.Second); w.tenants[0].attempts > 220 {
+			harmed++
+		}
+	}
+	return harmed
+}
+
+func slows(_ *world, perSecond float64, r *result) {
+	if perSecond > 200 {
+		r.baseline *= 3
+	}
+}
+
+func TestAPlanThatHarmsAnotherServiceIsCut(t *testing.T) {
+	slowtest.Sweep(t)
+	for name, harm := range map[string]func(*world, float64, *result){
+		"slower":  slows,
+		"failing": func(w *world, perSecond float64, r *result) { r.fails = perSecond > 200 && w.rnd.IntN(5) == 0 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := harmWorld(t, 1, harm)
+			first, later := w.harmedFor(40), w.harmedFor(80)
+			if t.Log(first, later); first == 0 || first > 25 || later > 12 || w.tenants[1].attempts < 400 {
+				t.Errorf("it did harm for %d s of 40, and then %d of 80, and the victim's plan has %v attempts a second", first, later, w.tenants[1].attempts)
+			}
+			w.failOver()
+			w.all.SetClock(w.now, 1)
+			if harmed := w.harmedFor(15); harmed > 0 {
+				t.Errorf("after a failover it did harm for %d s", harmed)
+			}
+		})
+	}
+}
+
+func TestAServiceThatHarmsItselfGetsNoOtherCut(t *testing.T) {
+	slowtest.Sweep(t)
+	t.Parallel()
+	w := harmWorld(t, 0, slows)
+	if w.run(2 * time.Minute); w.tenants[0].attempts > 200 || w.tenants[1].attempts < 0.95*w.tenants[1].rate {
+		t.Errorf("the plans have %v and %v attempts a second", w.tenants[0].attempts, w.tenants[1].attempts)
+	}
+}
+
+func TestASafeStartsLimitOutlastsAFailoverAndAMove(t *testing.T) {
+	slowtest.Sweep(t)
+	for name, event := range map[string]func(*world){
+		"a failover": (*world).failOver,
+		"a move": func(w *world) {
+			w.apply(strings.Replace(twoServices, "service: a", "service: c", 1))
+			w.tenants[0].name, w.tenants[0].prepare = "c", func(in *choose.Input) { in.Endpoint, in.Hints[0].Plan = "a0", "a" }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := harmWorld(t, 0, func(_ *world, perSecond float64, r *result) {
+				r.baseline = time.Duration(float64(r.baseline/4+30*time.Millisecond) * (1 + perSecond/1000))
+			})
+			limited := func() bool {
+				s, _, _ := w.all.Status(w.now, "")
+				return slices.ContainsFunc(s.Cuts, func(c *pb.CutStatus) bool { return c.State == "limited" })
+			}
+			for i := 0; i < 120 && !limited(); i++ {
+				w.run(time.Second)
+			}
+			if !limited() {
+				t.Fatal("the plan was never limited")
+			}
+			event(w)
+			w.all.SetClock(w.now, 1)
+			w.run(5 * time.Second)
+			if w.run(5 * time.Second); !limited() || w.tenants[0].attempts > 30 {
+				t.Errorf("the plan has %v attempts a second, and is listed as limited: %v", w.tenants[0].attempts, limited())
+			}
+		})
+	}
+}
