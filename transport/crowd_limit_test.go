@@ -12,7 +12,7 @@ import (
 func TestAPortKeepsConnectionsUpToTheLimitHoweverManyFilesAreAllowed(t *testing.T) {
 	slowtest.Sweep(t)
 	const limit = 16384
-	if openFiles() < limit+1000 {
+	if OpenFiles() < limit+1000 {
 		t.Skip("this process may not open that many files")
 	}
 	l, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})

@@ -46,7 +46,7 @@ func (c Config) GRPCServer(addr string, opts ...grpc.ServerOption) (*grpc.Server
 		return nil, nil, err
 	}
 	own := []grpc.ServerOption{grpc.Creds(c.grpcCredentials(secure)), grpc.ConnectionTimeout(handshakeTimeout), grpc.MaxHeaderListSize(maxHeaderBytes)}
-	return grpc.NewServer(append(own, opts...)...), wrapping{newCrowd(l, openFiles()), c.acceptedForGRPC}, nil
+	return grpc.NewServer(append(own, opts...)...), wrapping{newCrowd(l, OpenFiles()), c.acceptedForGRPC}, nil
 }
 
 // acceptedForGRPC gives a guest the limit on silence that gRPC sets only on a bare *net.TCPConn.

@@ -45,7 +45,7 @@ func (c Config) HTTPServer(addr string, handler http.Handler) (*http.Server, net
 	server.Protocols.SetHTTP2(true)
 	server.Protocols.SetUnencryptedHTTP2(true)
 	if secure == nil {
-		return server, wrapping{newCrowd(l, openFiles()), func(conn net.Conn) net.Conn { return halfClosing{c.timeHeaders(conn), conn.(*guest)} }}, nil
+		return server, wrapping{newCrowd(l, OpenFiles()), func(conn net.Conn) net.Conn { return halfClosing{c.timeHeaders(conn), conn.(*guest)} }}, nil
 	}
 	verify := secure.VerifyConnection
 	secure.NextProtos = []string{"h2", "http/1.1"}
@@ -59,7 +59,7 @@ func (c Config) HTTPServer(addr string, handler http.Handler) (*http.Server, net
 	if err := c.serveHTTP2OverTLS(server); err != nil {
 		return nil, nil, errors.Join(err, l.Close())
 	}
-	return server, wrapping{newCrowd(l, openFiles()), func(conn net.Conn) net.Conn { return tls.Server(c.underTLS(conn, secure)) }}, nil
+	return server, wrapping{newCrowd(l, OpenFiles()), func(conn net.Conn) net.Conn { return tls.Server(c.underTLS(conn, secure)) }}, nil
 }
 
 // halfClosing lets net/http deliver its refusal of a request that it has not read.

@@ -8,4 +8,5 @@ func writeNow(uintptr, []byte) int { return 0 }
 
 func readable(uintptr) bool { return false }
 
-func openFiles() uint64 { return 4 * maxCrowd }
+// OpenFiles stands in for a limit that this system does not have.
+func OpenFiles() uint64 { return 4 * maxCrowd }

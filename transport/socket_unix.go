@@ -15,8 +15,8 @@ func readable(fd uintptr) bool {
 	return n > 0
 }
 
-// openFiles is the process's limit.
-func openFiles() uint64 {
+// OpenFiles is the process's limit.
+func OpenFiles() uint64 {
 	var limit syscall.Rlimit
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // It fails only for an unknown resource.
 	return uint64(limit.Cur)                             //nolint:unconvert // It is signed on some systems.

@@ -17,58 +17,60 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternfeed/ebb/ebbtest"
+	"github.com/lanternfeed/ebb/internal/host/conduit"
 )
 
 const plainGet = "GET / HTTP/1.1\r\nHost: a\r\n\r\n"
 
-// awaitIdle returns once so many of the backend's connections are idle.
-func awaitIdle(t *testing.T, f *Front, idle int) {
+func eventually(t *testing.T, what string, holds func() bool) {
 	t.Helper()
-	for began, there := time.Now(), false; !there; time.Sleep(time.Millisecond) {
+	for began := time.Now(); !holds(); time.Sleep(time.Millisecond) {
 		if time.Since(began) > patience {
-			t.Fatalf("there never were %d idle connections", idle)
+			t.Fatal("it never happened: ", what)
 		}
-		f.backends.mu.Lock()
-		there = len(f.backends.idle) == idle
-		f.backends.mu.Unlock()
 	}
 }
 
-func TestAHoldClosesNothingAndLendsItsConnection(t *testing.T) {
-	pool, open := gated()
-	w := connect(t, holding(t, time.Hour, pool), emptyPost) // The backend takes no second connection.
-	w.expect(t, emptyPost)
-	_, _ = io.WriteString(w.server, lightAnswer)
-	awaitIdle(t, w.front, 1)
-
-	probe := caller(t, w.caller.RemoteAddr().String()).send(strings.Replace(plainGet, "Host", "Connection: close\r\nHost", 1))
-	w.expect(t, plainGet)
-	_, _ = io.WriteString(w.server, lightAnswer)
-	must(io.ReadAll(probe.caller))
-
-	open()
-	w.wantKept(t, "heavy:")
-	w.send(emptyPost).expect(t, emptyPost)
+// awaitIdle returns once so many of the backend's connections are idle.
+func awaitIdle(t *testing.T, f *Front, idle int) {
+	t.Helper()
+	eventually(t, fmt.Sprint(idle, " idle connections"), func() bool {
+		f.backends.mu.Lock()
+		defer f.backends.mu.Unlock()
+		return len(f.backends.idle) == idle
+	})
 }
 
-func TestWhileDialsFailARequestWaitsForAWorkingConnection(t *testing.T) {
-	failed, fail := context.WithCancel(t.Context())
-	w := connect(t, ebbtest.Baseline(t), emptyPost, func(f *Front) {
-		f.backends.connect = func(ctx context.Context, network, addr string) (conn net.Conn, err error) {
-			if conn, err = f.Transport.DialBackend(ctx, network, addr); err != nil {
-				fail()
-			}
-			return conn, err
+// closing is a request that asks for its connection to be closed, as the front writes one.
+func closing(request string) string {
+	return strings.Replace(request, "Host: a\r\n", "Host: a\r\nConnection: close\r\n", 1)
+}
+
+func TestAHealthCheckTakesNothingFromAHold(t *testing.T) {
+	for _, check := range []string{plainGet, closing(plainGet), closing(emptyPost)} {
+		pool, open := gated()
+		f, addr := startFront(t, numbering(t, ""), holding(t, time.Hour, pool))
+		w := caller(t, addr).send(emptyPost)
+		awaitHolds(t, f, 1)
+		if _, _, body := caller(t, addr).send(strings.Replace(check, "Host", "Ebb-Size: bad\r\nHost", 1)).answer(t); body != "2" {
+			t.Errorf("%q went on connection %s", check, body)
 		}
-	})
+		open()
+		w.wantKept(t, "heavy:")
+		w.send(plainGet).wantKept(t, "1")
+	}
+}
+
+func TestWhileDialsFailNoHoldKeepsAWorkingConnectionFromItsPool(t *testing.T) {
+	w := connect(t, holding(t, time.Hour, stuck), emptyPost) // The backend takes no second connection.
 	w.expect(t, emptyPost)
-	second := caller(t, w.caller.RemoteAddr().String()).send(emptyPost)
-	<-failed.Done()
 	_, _ = io.WriteString(w.server, lightAnswer)
-	w.expect(t, emptyPost)
+	awaitHolds(t, w.front, 1)
+	caller(t, w.caller.RemoteAddr().String()).send(emptyPost)
+	w.wantKept(t, "light")
+	w.send(emptyPost).expect(t, emptyPost)
 	_, _ = io.WriteString(w.server, lightAnswer)
 	w.wantKept(t, "light")
-	second.wantKept(t, "light")
 }
 
 func TestWhileDialsFailACallerKeepsItsWorkingConnection(t *testing.T) {
@@ -99,11 +101,11 @@ func TestANameThatCannotBeLookedUpLeadsWhereItLastDid(t *testing.T) {
 	backend := serveHTTP(t, func(w http.ResponseWriter, r *http.Request) { w.Header().Set("Connection", "close"); light(w, r) })
 	var lookups atomic.Int64
 	_, addr := startFront(t, "model.test:1", ebbtest.Baseline(t), func(f *Front) {
-		f.backends.connect = func(ctx context.Context, network, addr string) (net.Conn, error) {
+		f.backends.connect = func(v *visitor, addr string) (conduit.Dialed, error) {
 			if addr != backend && lookups.Add(1) > 1 {
-				return nil, &net.OpError{Err: new(net.DNSError)}
+				return conduit.Dialed{}, &net.OpError{Err: new(net.DNSError)}
 			}
-			return f.Transport.DialBackend(ctx, network, backend)
+			return v.connectTo(backend)
 		}
 	})
 	w := caller(t, addr)
@@ -188,46 +190,6 @@ func numbering(t *testing.T, headers string) string {
 			fmt.Fprintf(server, "HTTP/1.1 200 OK\r\n%sContent-Length: 1\r\n\r\n%d", headers, number())
 		}
 	})
-}
-
-func TestARequestWithSideEffectsTakesNoConnectionThatAnotherCallerHasUsed(t *testing.T) {
-	dialing, dials := make(chan struct{}, 9), make(chan struct{}, 1)
-	f, addr := startFront(t, numbering(t, ""), ebbtest.Baseline(t), func(f *Front) {
-		f.backends.connect = func(ctx context.Context, network, addr string) (net.Conn, error) {
-			dialing <- struct{}{}
-			<-dials
-			return f.Transport.DialBackend(ctx, network, addr)
-		}
-	})
-	first, second := caller(t, addr), caller(t, addr)
-	dials <- struct{}{}
-	first.send(plainGet).wantKept(t, "1")
-	<-dialing
-	second.send(order)
-	<-dialing
-	first.send(plainGet).wantKept(t, "1") // Its connection is freed while the second dials.
-	awaitSettled(t, f, 1)
-	close(dials)
-	second.wantKept(t, "2")
-	first.send(plainGet).wantKept(t, "1")
-	second.send(order).wantKept(t, "2")
-
-	awaitSettled(t, f, 2)
-	third := caller(t, addr)
-	third.send(plainGet).wantKept(t, "3") // It takes the place of the second's.
-	awaitSettled(t, f, 2)
-	second.send(order).wantKept(t, "4")
-	awaitSettled(t, f, 2)
-	third.send(plainGet).wantKept(t, "4")
-	awaitSettled(t, f, 2)
-	second.send(order).wantKept(t, "5")
-}
-
-// awaitSettled is awaitIdle, for connections that may be lent.
-func awaitSettled(t *testing.T, f *Front, idle int) {
-	t.Helper()
-	awaitIdle(t, f, idle)
-	time.Sleep(settleTime)
 }
 
 func TestARequestWithSideEffectsHeedsTheBackendsKeepAliveTimeout(t *testing.T) {

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
-	"sync/atomic"
 	"time"
 
 	"github.com/lanternfeed/ebb"
@@ -31,6 +30,8 @@ const (
 var (
 	errTooLarge     = fmt.Errorf("the request is over %d bytes", maxBody)
 	errNotUnary     = errors.New("the request is a stream, or baseline answered before its end")
+	errUpgrade      = errors.New("the request asks for another protocol")
+	errStalled      = errors.New("baseline's backend was slow to take the request")
 	errPipelined    = errors.New("the request was sent before the previous answer")
 	errCoded        = errors.New("the request has a transfer coding besides chunked")
 	errHiddenStatus = errors.New("the request is gRPC-Web or a Connect stream, whose errors look like successes")
@@ -44,15 +45,15 @@ var errKeep = errors.New("baseline did not answer with one success")
 
 // call is a request on a route.
 type call struct {
-	route           *route
-	start           time.Time
-	method          string
-	host            string
-	url             *url.URL
+	route  *route
+	start  time.Time
+	method string
+	host   string
+	url    *url.URL
+	// header never changes, since the answer may be read while the request still arrives. trailer is set at the request's end.
 	header, trailer http.Header
-	body            []byte
-	fieldBytes      int         // the most that the caller takes of a head or a trailer
-	planned         atomic.Bool // a plan has begun
+	fieldBytes      int // the most that the caller takes of a head or a trailer
+	bodyCopy
 }
 
 // newCall returns nil for a request that is on no route.
@@ -68,35 +69,20 @@ func (v *visitor) newCall(method, host, uri string) *call {
 	return &call{route: r, start: time.Now(), method: method, host: cmp.Or(target.Host, host), url: target, fieldBytes: maxFieldBytes}
 }
 
-// expect makes room for a body of the given size, which is negative if it is not known.
-func (c *call) expect(size int) { c.body = takeBytes(size) }
-
-// collect adds to the body, unless that would be too large for a plan.
-func (c *call) collect(data []byte) bool {
-	fits := len(c.body)+len(data) <= maxBody
-	if fits {
-		c.body = append(c.body, data...)
-	}
-	return fits
-}
-
-// recycle gives up the body after the race, unless a plan has begun, which may still be reading it.
-func (c *call) recycle() {
-	if !c.planned.Load() {
-		recycleBytes(c.body)
-	}
-}
-
 func (c *call) isGRPC() bool { return isGRPC(c.header.Get("Content-Type")) }
 
-// setTrailer counts Ebb's fields in it as headers, since to ignore one could lift a safeguard.
-func (c *call) setTrailer(trailer http.Header) {
-	c.trailer = trailer
-	for name, values := range trailer {
+// statements is the header with Ebb's fields of the trailer, since to ignore one could lift a safeguard.
+func (c *call) statements() http.Header {
+	if len(c.trailer) == 0 {
+		return c.header
+	}
+	all := c.header.Clone()
+	for name, values := range c.trailer {
 		if isEbbHeader(name) {
-			c.header[name] = append(c.header[name], values...)
+			all[name] = append(all[name], values...)
 		}
 	}
+	return all
 }
 
 // unfit returns why a whole request can have no plan.
@@ -137,7 +123,8 @@ func passed(why error) verdict {
 type watch func(patience time.Duration) progress
 
 // race runs a whole call's plan beside baseline, which is already on its way. The end of ctx ends the hold.
-func (v *visitor) race(ctx context.Context, c *call, baseline watch) verdict {
+// While plans rest, it only measures the call.
+func (v *visitor) race(ctx context.Context, c *call, baseline watch, resting bool) verdict {
 	if err := v.unfit(c); err != nil {
 		return passed(err)
 	}
@@ -161,6 +148,10 @@ func (v *visitor) race(ctx context.Context, c *call, baseline watch) verdict {
 			return a, c.check(a)
 		}
 	}
+	if resting {
+		clear(plans)
+	}
+	defer context.AfterFunc(ctx, c.dropBody)() // Baseline may be long in coming.
 	ctx = client.WithVeto(client.WithPlanned(ctx, &c.planned), func(within time.Duration) bool { return baseline(within) != whole })
 	res, _ := ebb.Do(ctx, v.Client, req, func(context.Context) (*answer, error) {
 		baseline(0)
@@ -173,5 +164,8 @@ func (v *visitor) race(ctx context.Context, c *call, baseline watch) verdict {
 		}
 		return nil, nil
 	}, plans) // Baseline's error is in the answer that is being held.
+	if resting && res.Reason == "no_plan" {
+		res.Reason = "starved"
+	}
 	return verdict{labels: labelsOf(res), enhanced: res.Value}
 }

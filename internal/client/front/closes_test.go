@@ -2,7 +2,6 @@ package front
 
 import (
 	"bufio"
-	"context"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -14,6 +13,7 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/slowtest"
+	"github.com/lanternfeed/ebb/internal/host/conduit"
 )
 
 // Only the first request is held until the close, so the others race with it. The front must serve all that a direct caller is served.
@@ -163,20 +163,6 @@ func TestThroughReloadsNoRequestFailsOrRunsTwiceUnlessItDoesDirectly(t *testing.
 	}
 }
 
-// Some servers close a connection that is past its timeout only when they next wake, so no age over a second is safe.
-func TestNeitherSideOfALoanHasBeenIdleForASecond(t *testing.T) {
-	const fresh, stale = 10 * time.Millisecond, 2300 * time.Millisecond
-	f, _ := startFront(t, "model.test:1", nil)
-	f.backends.lastClose.Store(new(time.Now().Add(-time.Hour)))
-	for _, idle := range []struct{ caller, backend time.Duration }{{fresh, fresh}, {fresh, stale}, {stale, fresh}} {
-		x := &exchange{http1: &http1{visitor: &visitor{Front: f}, answered: time.Now().Add(-idle.caller)}, request: &http1Message{method: http.MethodGet}}
-		conn := &backendConn{answer: &http1Message{status: http.StatusOK}, used: time.Now().Add(-idle.backend)}
-		if lent := x.fits(conn); lent != (idle.caller == idle.backend) {
-			t.Errorf("when idle for %+v, lent is %v", idle, lent)
-		}
-	}
-}
-
 // The backend's timer fires just as a request arrives. The caller's own pause is shorter, so directly it would be served.
 func TestAHoldFailsNoRequestAtATimeoutThatIsNotWholeSeconds(t *testing.T) {
 	t.Parallel()
@@ -219,11 +205,11 @@ func TestAReloadBetweenADialAndItsAcceptCountsAsOneBeforeTheDial(t *testing.T) {
 	direct := twoReloads(func(b *reloading, addr string) string { b.reload(); return addr })
 	through := twoReloads(func(b *reloading, backend string) string {
 		_, addr := startFront(t, backend, holding(t, time.Hour, heavy), func(f *Front) {
-			f.backends.connect = func(ctx context.Context, network, addr string) (net.Conn, error) {
+			f.backends.connect = func(v *visitor, addr string) (conduit.Dialed, error) {
 				b.mu.Lock()
 				defer b.mu.Unlock()
 				defer b.reload()
-				return new(net.Dialer).DialContext(ctx, network, addr)
+				return v.connectTo(addr)
 			}
 		})
 		return addr

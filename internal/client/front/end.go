@@ -18,6 +18,8 @@ type end struct {
 	other net.Conn
 	// wasReset is set by a Write that met a reset. The kernel reports one only once.
 	wasReset atomic.Bool
+	// ahead has been taken from the connection, and is read first.
+	ahead []byte
 }
 
 func (e *end) Write(p []byte) (int, error) {
@@ -32,6 +34,13 @@ func (e *end) Write(p []byte) (int, error) {
 }
 
 func (e *end) Read(p []byte) (int, error) {
+	if len(e.ahead) > 0 {
+		n := copy(p, e.ahead)
+		if e.ahead = e.ahead[n:]; len(e.ahead) == 0 {
+			e.ahead = nil
+		}
+		return n, nil
+	}
 	n, err := e.Conn.Read(p)
 	if errors.Is(err, io.EOF) && e.wasReset.Load() {
 		err = syscall.ECONNRESET

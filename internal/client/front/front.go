@@ -7,7 +7,6 @@ package front
 
 import (
 	"bufio"
-	"bytes"
 	"context"
 	"crypto/tls"
 	"io"
@@ -61,6 +60,8 @@ type Front struct {
 	awaited   atomic.Int64
 	roundTrip func(caller net.Conn) time.Duration
 	backends  backends
+	pools     pools
+	idlers    idlers
 	visitors  sync.Map // those that have spoken, as keys
 	acceptor  lanewire.Acceptor
 	ctx       context.Context
@@ -72,7 +73,8 @@ type Front struct {
 // New returns a Front that is yet to Serve.
 func New(cfg Config) *Front {
 	f := &Front{Config: cfg, roundTrip: conduit.RoundTrip}
-	f.backends = backends{addr: cfg.Backend, connect: cfg.Transport.DialBackend, stalledAfter: stalledDial, idle: map[*http1]*backendConn{}}
+	f.backends = backends{addr: cfg.Backend, connect: (*visitor).connectTo, idle: map[*visitor]*backendConn{}}
+	f.idlers = idlers{backends: &f.backends, limit: int(min(transport.OpenFiles()/4, mostOrphans))}
 	f.silentFor = keepAlive
 	f.lull.Store(int64(longestLull))
 	f.ctx, f.cancel = context.WithCancel(context.Background())
@@ -150,50 +152,40 @@ func (f *Front) serve(caller net.Conn) {
 	// Until the caller has spoken, a connection would only tie up one of the backend's workers.
 	const h2Start = "PRI "
 	start := make([]byte, len(h2Start))
-	n, _ := io.ReadFull(caller, start)
-	if n == 0 {
+	var n int
+	if f.idlers.during(v, func() { n, _ = io.ReadFull(caller, start) }); n == 0 {
 		return
 	}
+	v.caller.ahead = start[:n]
 	conduit.ResetUnlessEnded(caller)
 	v.inHand.Of = &f.load
 	defer v.inHand.Close()
 	f.visitors.Store(v, nil)
 	defer f.visitors.Delete(v)
 	if string(start) != h2Start {
-		v.serveHTTP1(io.MultiReader(bytes.NewReader(start[:n]), v.caller), handshake)
+		v.serveHTTP1(handshake)
 		return
 	}
 	if late {
 		f.lateHTTP2.Add(1)
 		defer f.lateHTTP2.Add(-1)
 	}
-	(&pair{visitor: v, silent: make(chan struct{})}).serve(start)
+	(&pair{visitor: v, silent: make(chan struct{})}).serve()
 }
 
-// serve dials the backend, and carries what the caller sends, from the bytes that have been read ahead.
-func (p *pair) serve(ahead []byte) {
+// serve dials the backend, and carries what the caller sends.
+func (p *pair) serve() {
 	p.wanted, p.hangUp = context.WithCancel(context.Background())
 	defer p.hangUp()
-	dialed, err := conduit.DialFor(p.ctx, p.Transport, p.Backend, p.caller.Conn, func() func() {
-		p.inHand.Add(1)
-		return func() { p.inHand.Add(-1) }
-	})
+	backend, err := p.backends.dial(p.visitor)
 	if err != nil {
-		p.complainOfBackend(err)
 		p.caller.passLast(err)
 		return
 	}
-	backend := dialed.Conn
 	defer backend.Close()
-	conduit.ResetUnlessEnded(backend)
-	p.backend = &end{Conn: backend}
-	p.caller.other = backend
+	p.backend, p.caller.other = backend, backend.Conn
 	defer context.AfterFunc(p.ctx, func() { p.breakOff(p.backend) })()
-	p.serveHTTP2(io.MultiReader(bytes.NewReader(append(ahead, dialed.Ahead...)), p.caller))
-}
-
-func (f *Front) complainOfBackend(err error) {
-	f.unreachable.Do(func() { f.Logger.Warn("baseline's backend cannot be reached", "error", err) })
+	p.serveHTTP2(p.caller)
 }
 
 func isLoopback(caller net.Conn) bool {

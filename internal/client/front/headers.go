@@ -45,6 +45,12 @@ func labelsOf(res ebb.Result[*answer]) []label {
 	return labels
 }
 
+func addLabels(header http.Header, labels []label) {
+	for _, l := range labels {
+		header.Set(l.name, l.value)
+	}
+}
+
 // ascii escapes what gRPC's metadata cannot carry.
 func ascii(text string) string {
 	quoted := strconv.QuoteToASCII(text)
@@ -54,7 +60,7 @@ func ascii(text string) string {
 // describe reads what the caller says of its request, and how long it will wait.
 func (v *visitor) describe(c *call) (req ebb.Request, timeout time.Duration, err error) {
 	req = ebb.Request{Endpoint: c.route.endpoint, Start: c.start}
-	for name, values := range c.header {
+	for name, values := range c.statements() {
 		switch {
 		case name == "Grpc-Timeout":
 			timeout = sooner(timeout, grpcTimeout(values[0]))

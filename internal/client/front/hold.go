@@ -14,7 +14,7 @@ func (h *http2Pair) readyRace(s *stream) {
 	s.state, s.news, s.cancel = racing, make(chan progress, 2), cancel // begun, and one ending
 	h.ready = append(h.ready, func() {
 		defer cancel()
-		v := h.race(ctx, s.call, watchNews(ctx, s.news))
+		v := h.race(ctx, s.call, watchNews(ctx, s.news), false)
 		h.act(func() { h.settle(s, v) })
 		s.call.recycle()
 	})

@@ -2,17 +2,12 @@ package front
 
 import (
 	"bufio"
-	"bytes"
-	"context"
 	"errors"
 	"io"
 	"net/http"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
-
-	"github.com/lanternfeed/ebb/internal/host/conduit"
 )
 
 // headTimeout is how long a request's head may take to arrive, once it has begun.
@@ -31,23 +26,21 @@ type http1 struct {
 	// answered is when the last request ended, and pipelined whether the next had begun before its answer.
 	answered  time.Time
 	pipelined bool
-	// lostBackend is whether the last request ended its backend connection.
-	lostBackend bool
+	// joining is set from a dial until the connection is known to be one of a pool's: see pools.
+	joining bool
 	// calledOnce is set while its only request is one on a route.
 	calledOnce bool
-	left       atomic.Bool
 }
 
-func (v *visitor) serveHTTP1(fromCaller io.Reader, setup time.Duration) {
-	h := &http1{visitor: v, in: bufio.NewReader(fromCaller), setup: setup}
-	for h.awaitRequest() && h.serveRequest() {
-		h.watching.Wait()
+func (v *visitor) serveHTTP1(setup time.Duration) {
+	h := &http1{visitor: v, in: bufio.NewReader(v.caller), setup: setup}
+	for begun := h.awaitRequest(); begun && h.serveRequest(); {
+		h.idlers.during(v, func() { h.watching.Wait(); begun = h.awaitRequest() })
 	}
 	if h.calledOnce {
 		h.backends.oneShot.Store(true)
 	}
-	h.left.Store(true)
-	h.backends.drop(h)
+	h.backends.take(v).release()
 	h.caller.pass(io.EOF)
 	// A close with bytes unread would reset the connection, and could take the last answer with it.
 	_ = h.caller.SetReadDeadline(time.Now().Add(2 * uploadGrace))
@@ -82,87 +75,12 @@ func (h *http1) serveRequest() bool {
 	}
 	h.inHand.Add(1)
 	defer h.inHand.Add(-1)
-	x := &exchange{http1: h, request: r, call: h.newCall(r.method, r.host, r.target)}
+	x := &exchange{http1: h, request: r, call: h.newCall(r.method, r.host, r.target), began: time.Now().Add(-h.setup)}
 	if h.requests++; x.call != nil {
-		x.call.header, x.call.start = r.header, x.call.start.Add(-h.setup)
+		x.call.header, x.call.start = r.header, x.began
 		h.backends.oneShot.CompareAndSwap(h.requests == 2, false)
 	}
 	x.serve()
 	h.setup, h.answered, h.calledOnce = 0, time.Now(), h.requests == 1 && x.call != nil
 	return !x.closing && x.upload.whole.Load() && errors.Is(x.ending, io.EOF)
-}
-
-// tunnel gives a caller that asks for another protocol a new backend connection, and copies bytes both ways.
-// If the backend declines, the connection ends with its answer.
-func (h *http1) tunnel(r *http1Message) {
-	h.inHand.Add(1)
-	defer h.inHand.Close()
-	h.backends.drop(h)
-	backend, err := h.backends.dial(h.ctx)
-	if err != nil {
-		h.complainOfBackend(err)
-		h.caller.pass(err)
-		return
-	}
-	defer backend.Close()
-	defer context.AfterFunc(h.ctx, func() { backend.Close() })()
-	granted := make(chan bool, 1)
-	var up sync.WaitGroup
-	defer up.Wait()
-	up.Go(func() {
-		_, _ = requestHead(r, h.Backend, isEbbHeader).WriteTo(backend)
-		_, err := io.Copy(&untilGranted{to: backend, granted: granted}, h.in)
-		conduit.PassEnd(backend.Conn, err == nil || errors.Is(err, io.ErrClosedPipe))
-	})
-	if grants(backend.in, r) {
-		granted <- true
-		_, err = io.Copy(h.caller, backend.in)
-	} else {
-		err = passDeclined(h.caller, backend.in, r.method)
-		granted <- false
-	}
-	if err == nil {
-		err = io.EOF
-	}
-	h.caller.passLast(err)
-	h.inHand.Close()
-}
-
-// untilGranted passes on the bytes that a caller sends ahead of an upgrade's answer, since the backend may be waiting for
-// them. What looks like another request waits for that answer, and is not sent if the upgrade is declined.
-type untilGranted struct {
-	to      io.Writer
-	granted <-chan bool // nil once it has said yes
-	recent  []byte
-}
-
-func (u *untilGranted) Write(p []byte) (int, error) {
-	const mark = " HTTP/1."
-	if u.granted != nil {
-		u.recent = append(u.recent[max(0, len(u.recent)-len(mark)):], p...)
-		if len(u.granted) > 0 || bytes.Contains(u.recent, []byte(mark)) {
-			if !<-u.granted {
-				return 0, io.ErrClosedPipe
-			}
-			u.granted = nil
-		}
-	}
-	return u.to.Write(p)
-}
-
-// grants reports whether the next answer begins another protocol. It consumes nothing.
-func grants(in *bufio.Reader, r *http1Message) bool {
-	start, _ := in.Peek(len("HTTP/1.1 1"))
-	return strings.HasSuffix(string(start), " 1") || r.method == http.MethodConnect && strings.HasSuffix(string(start), " 2")
-}
-
-func passDeclined(to io.Writer, in *bufio.Reader, method string) error {
-	resp, err := http.ReadResponse(in, &http.Request{Method: method})
-	if err != nil {
-		return err
-	}
-	defer resp.Body.Close()
-	resp.Close = true
-	resp.Header.Del("Connection")
-	return resp.Write(to)
 }

@@ -24,12 +24,12 @@ type outbox struct {
 	chunked, closing bool
 }
 
-// inform passes on an informational answer. The caller has had its 100 Continue from the front.
-func (x *exchange) inform(m *http1Message) {
-	if m.status > http.StatusSwitchingProtocols && !x.request.old {
-		out := x.statusLine(m)
+// inform passes on an informational answer to a request.
+func (h *http1) inform(request, m *http1Message) {
+	if !request.old {
+		out := statusLine(request, m)
 		writeFields(out, m.header)
-		_, _ = out.WriteTo(x.caller)
+		_, _ = out.WriteTo(h.caller)
 	}
 }
 
@@ -120,9 +120,9 @@ func (x *exchange) write(out *bytes.Buffer, piece []byte, trailer http.Header) e
 	return err
 }
 
-func (x *exchange) statusLine(m *http1Message) *bytes.Buffer {
+func statusLine(request, m *http1Message) *bytes.Buffer {
 	version := "HTTP/1.1"
-	if x.request.old {
+	if request.old {
 		version = "HTTP/1.0"
 	}
 	return bytes.NewBuffer(fmt.Appendf(make([]byte, 0, 512), "%s %d %s\r\n", version, m.status, m.reason))
@@ -134,21 +134,21 @@ func (x *exchange) headFor(m *http1Message) *bytes.Buffer {
 	header := without(m.header, func(name string) bool {
 		return name == "Connection" || name == "Keep-Alive" || old && name == "Transfer-Encoding" || x.call != nil && isEbbHeader(name)
 	})
-	for _, l := range x.verdict.labels {
-		header.Set(l.name, l.value)
-	}
+	addLabels(header, x.verdict.labels)
 	if x.chunked = m.length < 0 && !old; x.chunked && m.chunks == nil {
 		header.Add("Transfer-Encoding", "chunked")
 	}
 	whole := x.upload.whole.Load()
 	x.pipelined = x.next.Load()
-	x.closing = x.request.last || old && m.length < 0 || !whole && (m.last || m.length == untilClose) || whole && isClosed(x.leave) && !x.pipelined
+	backendCloses := m.last || m.length == untilClose
+	shouldLeave := isClosed(x.leave) || x.displaced || backendCloses && x.idlers.full()
+	x.closing = x.isLast() || old && m.length < 0 || !whole && backendCloses || whole && shouldLeave && !x.pipelined
 	if x.closing && !old {
 		header.Set("Connection", "close")
 	} else if !x.closing && old {
 		header.Set("Connection", "keep-alive")
 	}
-	out := x.statusLine(m)
+	out := statusLine(x.request, m)
 	writeFields(out, header)
 	return out
 }

@@ -10,11 +10,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/lanternfeed/ebb/internal/base/wait"
 )
 
-// uploadGrace is how long an upload may go on after its answer has broken off, or its caller has nothing more to send.
+// uploadGrace is how long an upload may go on after its answer has broken off.
 const uploadGrace = 250 * time.Millisecond
 
 // exchange is an HTTP/1 request and its answer.
@@ -22,7 +20,10 @@ type exchange struct {
 	*http1
 	request *http1Message
 	call    *call // nil off the routes
+	began   time.Time
 	upload  upload
+	// These are guarded by the lock of pools. displaced says that another connection has taken this one's place.
+	unheld, displaced bool
 	// present ends when the caller closes its connection. patient ends then too, or when its next request begins, which sets next.
 	present, patient context.Context
 	hangUp, endHold  context.CancelFunc
@@ -34,6 +35,9 @@ type exchange struct {
 	sendErr  error
 	unwatch  func() bool // stops passing the caller's close, and the front's, on to backend
 	response *http1Message
+	// reconnected is whether holds may have cost the request a new connection, and fetched when its answer had been read.
+	reconnected bool
+	fetched     time.Time
 
 	// due ends when a call's race should start: baseline has been sent, has answered or has failed.
 	due     context.Context
@@ -47,19 +51,19 @@ func (x *exchange) serve() {
 	x.patient, x.endHold = context.WithCancel(x.present)
 	x.due, x.makeDue = context.WithCancel(context.Background())
 	x.news, x.judged = make(chan progress, 2), make(chan struct{}) // begun, and one ending
-	coded := x.request.isCoded()
-	// A backend that does not know the coding may take the body for further requests, so none of the caller's follows it.
-	x.request.last = x.request.last || coded
 	if x.beginUpload(); x.call == nil {
 		x.settle(verdict{})
 		x.fetch()
 	} else {
 		var fetching sync.WaitGroup
 		fetching.Go(x.fetch)
-		x.settle(x.judge(coded))
+		v := x.judge()
+		x.pools.unhold(x)
+		x.settle(v)
 		fetching.Wait()
 		x.call.recycle()
 	}
+	x.noteTime()
 	if !errors.Is(x.ending, io.EOF) {
 		if x.response != nil && x.request.old { // To this caller, a close would be the answer's end.
 			x.ending = net.ErrClosed
@@ -68,6 +72,23 @@ func (x *exchange) serve() {
 	} else if !x.upload.whole.Load() {
 		x.caller.passLast(x.sendErr)
 	}
+}
+
+// isLast reports whether no request may follow this one. A backend that does not know a coding may take the body for further requests.
+func (x *exchange) isLast() bool { return x.request.last || x.request.isCoded() }
+
+// noteTime compares baseline on a new connection with whole requests on old ones, since to be as late as a held answer does no harm.
+func (x *exchange) noteTime() {
+	var on *route
+	if x.call != nil {
+		on = x.call.route
+	}
+	now := time.Now()
+	took := now.Sub(x.began)
+	if x.reconnected {
+		took = x.fetched.Sub(x.began)
+	}
+	x.pools.answered(on, now, took, x.reconnected)
 }
 
 // watchCaller notices what follows a whole request.
@@ -82,24 +103,24 @@ func (x *exchange) watchCaller() {
 	})
 }
 
-func (x *exchange) judge(coded bool) verdict {
+func (x *exchange) judge() verdict {
 	<-x.due.Done()
+	_, lost := x.call.sentBody()
 	switch isWhole := x.upload.whole.Load(); {
-	case x.upload.tooLarge.Load():
-		return passed(errTooLarge)
+	case lost != nil:
+		return passed(lost)
 	case !isWhole:
 		return passed(errNotUnary)
-	case coded:
+	case x.request.isCoded():
 		return passed(errCoded)
 	case x.pipelined: // It has waited for another, for a time that is not known.
 		return passed(errPipelined)
 	}
-	return x.race(x.patient, x.call, watchNews(x.patient, x.news))
+	return x.race(x.patient, x.call, watchNews(x.patient, x.news), x.pools.resting(time.Now()))
 }
 
 // fetch reads baseline's answer into the outbox, and gives the backend's connection back.
 func (x *exchange) fetch() {
-	defer buffers.Put(x.upload.buffer)
 	err := x.ask()
 	x.makeDue()
 	buffer := buffers.Get().(*[bufferSize]byte)
@@ -113,7 +134,7 @@ func (x *exchange) fetch() {
 			}
 		}
 	}
-	if x.backend != nil && isClosed(x.sent) { // A caller that reads slowly keeps no worker.
+	if x.fetched = time.Now(); x.backend != nil && isClosed(x.sent) { // A caller that reads slowly keeps no worker.
 		x.giveBack(err)
 	}
 	_ = x.add(buffer[:n], err)
@@ -122,8 +143,9 @@ func (x *exchange) fetch() {
 		return
 	case !errors.Is(err, io.EOF):
 		_ = x.caller.SetReadDeadline(time.Now().Add(uploadGrace))
-	case x.upload.whole.Load() && (x.response.last || x.response.length < 0):
-		_ = x.backend.SetWriteDeadline(time.Now().Add(uploadGrace))
+	case x.upload.whole.Load() && x.backendCloses(): // The caller's next request need not wait for this one's last piece.
+		go x.giveBack(err)
+		return
 	}
 	x.giveBack(err)
 }
@@ -131,11 +153,10 @@ func (x *exchange) fetch() {
 // ask sends the request, and reads the head of its answer.
 func (x *exchange) ask() error {
 	backend, err := x.connect()
-	if err != nil {
-		x.complainOfBackend(err)
+	if x.noteEnd(); err != nil {
+		x.upload.recycle()
 		return err
 	}
-	x.backends.busy.Add(1)
 	x.backend, x.sent = backend, make(chan struct{})
 	// A caller that has closed only its sending half looks like one that has left, so the backend decides.
 	stays := context.AfterFunc(x.present, func() { <-x.sent; backend.pass(io.EOF) })
@@ -160,47 +181,49 @@ func (x *exchange) ask() error {
 			x.response = head
 			return err
 		}
-		x.inform(head)
+		if head.status > http.StatusSwitchingProtocols { // The caller has had its 100 Continue from the front.
+			x.inform(x.request, head)
+		}
 	}
 }
 
-// connect returns a connection to the backend. Once a dial has failed, any that works is better than none.
+// connect returns the caller's connection to the backend. Once a dial has failed, one that may be closing is better than none.
 func (x *exchange) connect() (*backendConn, error) {
-	if conn := x.backends.take(x.http1, x.fits); conn != nil {
-		return conn, nil
-	}
-	for began := time.Now(); ; {
-		conn, err := x.backends.dial(x.present)
-		if err == nil {
-			x.backends.replace(x.http1, conn, x.canShare)
-		}
-		if err == nil || x.present.Err() != nil {
-			return conn, err
-		}
-		othersWork := x.backends.busy.Load() > 0
-		if conn = x.backends.take(x.http1, func(*backendConn) bool { return true }); conn != nil {
-			return conn, nil
-		}
-		if !othersWork || time.Since(began) > redialFor || !wait.Sleep(x.ctx, redialPause) {
+	conn := x.backends.take(x.visitor)
+	if conn == nil || !x.fits(conn) {
+		dialed, err := x.backends.dialHTTP1(x.visitor)
+		if err != nil {
+			if x.pools.unreachable(time.Now()); conn != nil && !errors.Is(err, context.Canceled) {
+				return conn, nil
+			}
+			conn.release()
 			return nil, err
 		}
+		conn.release()
+		conn, x.joining = dialed, x.joining || conn == nil
 	}
+	// A first request that is on no route may be a health check, which is part of no pool.
+	if x.joining && x.keepsBackend() && (x.call != nil || x.requests > 1) {
+		x.joining = false
+		x.pools.join(x.visitor, time.Now())
+	}
+	x.reconnected = x.requests == 1 && x.keepsBackend() && x.pools.churning(time.Now())
+	return conn, nil
 }
 
-// fits reports whether the request may go on a used connection. The backend may close one at any moment, and no request is
-// sent twice, so a request takes that risk only if it would directly. The caller then sees what it would have seen, and retries as it would have.
+// keepsBackend reports whether the caller is likely to want its backend connection again.
+// An idle one may occupy a worker, which a caller that dials for each call would have freed.
+func (x *exchange) keepsBackend() bool {
+	return !x.isLast() && (x.requests > 1 || !x.backends.oneShot.Load())
+}
+
+func (x *exchange) backendCloses() bool { return x.response.last || x.response.length == untilClose }
+
+// fits reports whether the request may go on its caller's used connection. No request is sent twice, so it must run no more risk of
+// crossing the backend's close than it would directly. The caller then sees what it would have seen, and retries as it would have.
 func (x *exchange) fits(conn *backendConn) bool {
-	now := time.Now()
 	succeeded := conn.answer.status < http.StatusMultipleChoices // Some servers close after a refusal without saying so.
-	if conn.keeper == x.http1 && !conn.shared {
-		return (succeeded || !x.hasSideEffects()) && !conn.mayTimeOut(now, x.answered)
-	}
-	return !x.lostBackend && x.backends.wouldHaveKept(x.answered) && succeeded && !conn.mayTimeOut(now, now) && x.canShare(conn)
-}
-
-// canShare reports whether the request may use or replace a connection that others use.
-func (x *exchange) canShare(conn *backendConn) bool {
-	return !x.hasSideEffects() && (conn.user == x.http1 || time.Since(conn.used) >= settleTime)
+	return (succeeded || !x.hasSideEffects()) && !conn.mayTimeOut(time.Now(), x.answered)
 }
 
 func (x *exchange) hasSideEffects() bool {
@@ -211,25 +234,18 @@ func (x *exchange) hasSideEffects() bool {
 func (x *exchange) giveBack(ending error) {
 	backend := x.backend
 	x.backend = nil
-	defer x.backends.busy.Add(-1)
 	if !errors.Is(ending, io.EOF) {
 		backend.Close()
 	}
 	<-x.sent
-	// An idle connection may occupy a worker, which a caller that dials for each call would have freed by now.
-	borrowed := backend.keeper != nil && backend.keeper != x.http1 && !x.request.isCoded()
-	unwanted := !borrowed && (x.request.last || x.requests == 1 && x.backends.oneShot.Load())
-	x.lostBackend = x.sendErr != nil || !errors.Is(ending, io.EOF) || x.response.last || x.response.length == untilClose
-	if x.lostBackend {
-		x.backends.noteClose()
-	}
-	if !x.unwatch() || unwanted || x.lostBackend {
+	if !x.unwatch() || x.sendErr != nil || !errors.Is(ending, io.EOF) || x.backendCloses() || !x.keepsBackend() {
 		backend.release()
 		return
 	}
-	backend.answer, backend.user, backend.used = x.response, x.http1, time.Now()
-	_ = backend.SetWriteDeadline(time.Time{})
-	x.backends.put(x.http1, backend)
+	backend.answer, backend.used = x.response, time.Now()
+	if x.backends.put(x.visitor, backend); x.call != nil && x.call.planned.Load() {
+		x.pools.hold(x)
+	}
 }
 
 func isClosed(c <-chan struct{}) bool {

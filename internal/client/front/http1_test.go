@@ -84,7 +84,7 @@ func TestAnHTTP1MessageKeepsItsMeaning(t *testing.T) {
 		"pipelined":                    {ask + head + ask + "\r\n" + ask, ok + headOK + ok + ok, 3, []string{ask, ok, head, headOK, ask, ok, ask, ok}},
 		"a body that looks like Ebb's": {likeEbbs + likeEbbs, ok + ok, 2, []string{likeEbbs, ok, likeEbbs, ok}},
 		"HTTP 1.0": {strings.Replace(ask, "1.1", "1.0", 1), "HTTP/1.0 200 OK\r\n\r\nall of it", 1,
-			[]string{ask, "HTTP/1.0 200 OK\r\n\r\nall of it"}},
+			[]string{closing(ask), "HTTP/1.0 200 OK\r\n\r\nall of it"}},
 		"continue": {strings.Replace(ask, "Host", "Expect: 100-continue\r\nHost", 1), "HTTP/1.1 100 Continue\r\n\r\n" + ok, 1, []string{ask, ok}},
 		"chunks": {"POST /predict HTTP/1.1\r\nHost: a\r\n" + chunks + "1;x=y\r\na\r\n0\r\nT: 1\r\n\r\n", "HTTP/1.1 200 OK\r\n" + chunks + "1\r\nb\r\n0\r\nT: 2\r\n\r\n", 1,
 			[]string{"POST /predict HTTP/1.1\r\nHost: a\r\n" + chunks + "1\r\na\r\n0\r\nT: 1\r\n\r\n", "HTTP/1.1 200 OK\r\n" + chunks + "01;c\r\nb\r\n0\r\nT: 2\r\n\r\n"}},
@@ -118,7 +118,7 @@ func TestAnHTTP1MessageKeepsItsMeaning(t *testing.T) {
 					}
 					_, _ = io.WriteString(server, <-steps)
 				}
-			}), ebbtest.Dark(t, "heavy", heavy), func(f *Front) { f.backends.stalledAfter = patience })
+			}), ebbtest.Dark(t, "heavy", heavy))
 			w := caller(t, addr)
 			for rest := c.sent; rest != ""; rest = rest[piece:] {
 				w.send(rest[:piece])

@@ -8,12 +8,17 @@ import (
 	"io"
 	"net/http"
 	"sync/atomic"
+	"time"
 )
+
+// stalledWrite is how long the backend may leave a piece of a request unread before the plan's copy is given up.
+// Its caller may have left, behind bytes that the front has no room for.
+const stalledWrite = time.Second
 
 // upload passes an HTTP/1 request on as it arrives, and keeps the body of a call.
 type upload struct {
 	// whole is set once the request has been read to its end, which is before that end is sent.
-	whole, tooLarge atomic.Bool
+	whole atomic.Bool
 
 	buffer *[bufferSize]byte
 	piece  []byte // read, and yet to be sent
@@ -24,8 +29,8 @@ type upload struct {
 func (x *exchange) beginUpload() {
 	r := x.request
 	x.upload.buffer = buffers.Get().(*[bufferSize]byte)
-	if x.upload.tooLarge.Store(r.length > maxBody); x.keepsBody() {
-		x.call.expect(int(r.length))
+	if x.call != nil {
+		x.call.expect(int(min(r.length, maxBody+1)))
 	}
 	expects := r.length != 0 && !r.old && r.header["Expect"] != nil
 	if expects {
@@ -36,39 +41,61 @@ func (x *exchange) beginUpload() {
 	}
 }
 
-func (x *exchange) keepsBody() bool { return x.call != nil && !x.upload.tooLarge.Load() }
-
 func (x *exchange) readPiece() {
 	u := &x.upload
 	var n int
 	n, u.err = x.request.Read(u.buffer[:])
-	if u.piece = u.buffer[:n]; x.keepsBody() && !x.call.collect(u.piece) {
-		u.tooLarge.Store(true)
+	if u.piece = u.buffer[:n]; x.call != nil {
+		x.call.collect(u.piece)
 	}
-	if errors.Is(u.err, io.EOF) {
+}
+
+// noteEnd acts on the last read if that ended the request. It must not come before a dial, which watches the caller by itself.
+func (x *exchange) noteEnd() {
+	if errors.Is(x.upload.err, io.EOF) {
 		if x.call != nil {
-			x.call.setTrailer(x.request.trailer)
+			x.call.trailer = x.request.trailer
 		}
 		x.watchCaller()
-		u.whole.Store(true)
+		x.upload.whole.Store(true)
 	}
 }
 
 // send writes the request to its end, or returns the error of either side.
 func (x *exchange) send(to io.Writer) error {
-	u, out := &x.upload, requestHead(x.request, x.Backend, isForFront)
-	for ; ; x.readPiece() {
+	u, header := &x.upload, without(x.request.header, isForFront)
+	defer u.recycle()
+	if x.request.last { // The answer may end only with the close.
+		header.Set("Connection", "close")
+	}
+	for out := requestHead(x.request, x.Backend, header); ; {
 		var trailer http.Header
 		if u.whole.Load() {
 			trailer = without(x.request.trailer, isEbbHeader)
 		}
-		if err := writeBody(to, out, u.piece, x.request.length == inChunks, trailer); err != nil || u.whole.Load() {
+		if err := x.sendPiece(to, out, trailer); err != nil || u.whole.Load() {
 			return err
 		}
 		if u.err != nil {
 			return u.err
 		}
+		x.readPiece()
+		x.noteEnd()
 	}
+}
+
+func (x *exchange) sendPiece(to io.Writer, out *bytes.Buffer, trailer http.Header) error {
+	chunked := x.request.length == inChunks
+	if x.call != nil && (chunked || x.request.length > socketRoom) {
+		defer time.AfterFunc(stalledWrite, x.call.dropBody).Stop()
+	}
+	return writeBody(to, out, x.upload.piece, chunked, trailer)
+}
+
+// recycle gives up the buffer, which a request that waits for its answer does not need.
+func (u *upload) recycle() {
+	buffers.Put(u.buffer)
+	u.buffer, u.piece = nil, nil
 }
 
 // isForFront is true of the headers that are addressed to the front, and not to the far end.
@@ -80,9 +107,9 @@ func isForFront(name string) bool {
 	return isEbbHeader(name)
 }
 
-func requestHead(r *http1Message, backend string, unwanted func(name string) bool) *bytes.Buffer {
+func requestHead(r *http1Message, backend string, header http.Header) *bytes.Buffer {
 	head := bytes.NewBuffer(make([]byte, 0, 512))
 	fmt.Fprintf(head, "%s %s HTTP/1.1\r\nHost: %s\r\n", r.method, r.target, cmp.Or(r.host, backend))
-	writeFields(head, without(r.header, unwanted))
+	writeFields(head, header)
 	return head
 }

@@ -150,7 +150,7 @@ func (h *http2Pair) fromCaller(frame any, raw []byte) {
 		if f.StreamID > h.newest {
 			h.open(f)
 		} else if s := h.streams[f.StreamID]; s != nil && s.state == collecting {
-			s.call.setTrailer(headerOf(f.fields))
+			s.call.trailer = headerOf(f.fields)
 			h.collect(s, nil, f.ended())
 		}
 		h.toBackend.writeHeaders(http2.HeadersFrameParam{StreamID: f.StreamID, EndStream: f.ended(), Priority: f.priority}, withoutEbbFields(f.fields))
@@ -250,7 +250,7 @@ func (h *http2Pair) collect(s *stream, data []byte, end bool) {
 	if s.state != collecting {
 		return
 	}
-	if s.call.body == nil && len(data) > 0 {
+	if len(data) > 0 {
 		s.call.expect(statedSize(s.call, data))
 	}
 	if !s.call.collect(data) {

@@ -25,6 +25,9 @@ import (
 // grpcPrefix is the length of a gRPC message's flag of compression and its size.
 const grpcPrefix = 5
 
+// maxGRPCAnswer is the largest message that gRPC's libraries take by default. Nothing shows that a caller has raised its limit.
+const maxGRPCAnswer = 4 << 20
+
 // run sends a copy of the call to the plan's pool. It may outlive the call, and only reads it.
 func (p plan) run(ctx context.Context, c *call) (*answer, error) {
 	target := url.URL{Scheme: "http", Host: c.host, Path: c.url.Path, RawPath: c.url.RawPath, RawQuery: c.url.RawQuery}
@@ -32,12 +35,16 @@ func (p plan) run(ctx context.Context, c *call) (*answer, error) {
 		target.Path, _ = url.PathUnescape(p.path) // checked with the route
 		target.RawPath = p.path
 	}
+	sent, err := c.sentBody()
+	if err != nil {
+		return nil, err
+	}
 	if c.isGRPC() {
-		return p.runGRPC(ctx, c, target.Path)
+		return p.runGRPC(ctx, c, target.Path, sent)
 	}
 	r := &http.Request{
 		Method: c.method, URL: &target, Header: endToEnd(c.header), Trailer: endToEnd(c.trailer),
-		Body: io.NopCloser(bytes.NewReader(c.body)), ContentLength: int64(len(c.body)),
+		Body: io.NopCloser(bytes.NewReader(sent)), ContentLength: int64(len(sent)),
 	}
 	for _, name := range []string{"User-Agent", "Accept-Encoding"} {
 		r.Header[name] = r.Header.Values(name) // Even if nil, or Stage would add its own.
@@ -57,8 +64,8 @@ func (p plan) run(ctx context.Context, c *call) (*answer, error) {
 	return &answer{status: resp.StatusCode, header: endToEnd(resp.Header), trailer: endToEnd(resp.Trailer), body: body}, nil
 }
 
-func (p plan) runGRPC(ctx context.Context, c *call, method string) (*answer, error) {
-	message, err := unframe(c.body, c.header.Get("Grpc-Encoding"))
+func (p plan) runGRPC(ctx context.Context, c *call, method string, sent []byte) (*answer, error) {
+	message, err := unframe(sent, c.header.Get("Grpc-Encoding"))
 	if err != nil {
 		return nil, err
 	}
@@ -68,6 +75,9 @@ func (p plan) runGRPC(ctx context.Context, c *call, method string) (*answer, err
 	ctx = metadata.NewOutgoingContext(ctx, toMetadata(c.header))
 	if err := ebb.Stage(ctx, p.pool).Invoke(ctx, method, &message, &reply, grpc.ForceCodec(codec), grpc.Header(&header), grpc.Trailer(&trailer)); err != nil {
 		return nil, err
+	}
+	if len(reply) > maxGRPCAnswer {
+		return nil, fmt.Errorf("the answer has %d bytes, and gRPC's callers take %d by default", len(reply), maxGRPCAnswer)
 	}
 	a := &answer{status: http.StatusOK, header: fromMetadata(header), trailer: fromMetadata(trailer)}
 	a.body = append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(reply))), reply...)

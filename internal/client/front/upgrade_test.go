@@ -89,3 +89,23 @@ func TestNoHeaderBehindADeclinedUpgradeIsSentWhereverItsRequestIsCut(t *testing.
 		}
 	}
 }
+
+func TestAnInterimAnswerGrantsNoUpgrade(t *testing.T) {
+	ask := strings.Replace(askUpgrade, "GET /ws", "POST /predict", 1)
+	for _, interim := range []string{"HTTP/1.1 100 Continue\r\n\r\n", "HTTP/1.1 103 Early Hints\r\nLink: </a>\r\n\r\n"} {
+		w := connect(t, ebbtest.Baseline(t), ask)
+		w.expect(t, ask)
+		_, _ = io.WriteString(w.server, interim)
+		if got := must(io.ReadAll(io.LimitReader(w.caller, int64(len(interim))))); string(got) != interim {
+			t.Errorf("the caller got %q", got)
+		}
+		_, _ = io.WriteString(w.server, lightAnswer)
+		if closing, h, _ := w.answer(t); !closing || h.Get(labelHeader) != "baseline" || h.Get(errorHeader) == "" {
+			t.Errorf("%v, and it says close: %v", h, closing)
+		}
+		_ = w.send(strings.Replace(emptyPost, "Host", "Ebb-User: u\r\nHost", 1)).caller.(*net.TCPConn).CloseWrite()
+		if got, _ := io.ReadAll(w.server); len(got) > 0 {
+			t.Errorf("after %q the backend got %q", interim, got)
+		}
+	}
+}

@@ -8,10 +8,13 @@ import (
 
 // Release closes a connection whose exchange is over, without keeping its port in TIME_WAIT, where one
 // connection for each call would use up the ports. The peer reads a clean end, since that comes before the reset.
+// A reset would discard what has yet to be delivered, such as an upload that was answered early, so then it only closes.
 func Release(c net.Conn) error {
 	if tcp, ok := c.(*net.TCPConn); ok {
-		_ = tcp.CloseWrite()
-		_ = tcp.SetLinger(0)
+		delivered := !undelivered(tcp)
+		if closeWrite(tcp); delivered {
+			ResetUnlessEnded(tcp)
+		}
 	}
 	return c.Close()
 }
