@@ -64,6 +64,9 @@ type Config struct {
 	// Running, if set, reports whether the server does extra work of its own, such as a warm-up, or may
 	// begin some before it next looks at Stats. `ebb stop --wait` waits until it does not. It must not block.
 	Running func() bool
+	// RunningAnyPlan is Running for work that is some plan's, though it is not known whose, such as
+	// a call that an earlier process left. The stop of any one plan waits for it too.
+	RunningAnyPlan func() bool
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 }
@@ -102,7 +105,7 @@ func (c *Config) surplus(workers int) float64 {
 	if c.Slots == 0 {
 		return 0
 	}
-	return 1 - float64(min(cmp.Or(c.Cores, 1), c.Slots))/float64(workers)
+	return 1 - float64(cmp.Or(c.Cores, 1))/float64(workers)
 }
 
 // leastQuota is the smallest CPU quota that has room for a core of extra work and for baseline's bursts.

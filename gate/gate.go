@@ -172,7 +172,7 @@ func (g *Gate) Ready() {
 
 // running reports whether a handler of extra work has yet to return, even one that was cancelled.
 func (g *Gate) running() bool {
-	if g.cfg.Running != nil && g.cfg.Running() {
+	if g.cfg.Running != nil && g.cfg.Running() || g.runsAnyPlan() {
 		return true
 	}
 	g.mu.Lock()
@@ -182,6 +182,9 @@ func (g *Gate) running() bool {
 
 // runs is running for one plan's handlers.
 func (g *Gate) runs(plan string) bool {
+	if g.runsAnyPlan() {
+		return true
+	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	plans := g.strays.Plans()
@@ -190,6 +193,8 @@ func (g *Gate) runs(plan string) bool {
 	}
 	return spelling.Among(plans, plan)
 }
+
+func (g *Gate) runsAnyPlan() bool { return g.cfg.RunningAnyPlan != nil && g.cfg.RunningAnyPlan() }
 
 func (g *Gate) granted(grant lease.Grant) {
 	g.step(func(now mono.Time) {

@@ -69,13 +69,27 @@ func TestWorkThatCloseCutsShortIsReported(t *testing.T) {
 }
 
 func TestSlotsCountAsTheCoresBehindThem(t *testing.T) {
-	for cores, want := range map[int]float64{0: 7.0 / 8, 2: 6.0 / 8, 16: 0} {
+	for cores, want := range map[int]float64{0: 7.0 / 8, 2: 6.0 / 8, 8: 0, 16: -1} {
 		g, err := New(Config{Pool: "p", Slots: 8, Cores: cores})
 		if err != nil {
 			t.Fatal(err)
 		}
 		if use := g.report().Use; use.Surplus != want*use.Total {
 			t.Errorf("with %d cores, the report is %v", cores, use)
+		}
+		_ = g.Close()
+	}
+}
+
+func TestWorkOfAnUnknownPlanHoldsUpEveryStopAndAWarmUpOnlyTheWhole(t *testing.T) {
+	yes := func() bool { return true }
+	for _, cfg := range []Config{{Pool: "p", Running: yes}, {Pool: "p", RunningAnyPlan: yes}} {
+		g, err := New(cfg)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if want := cfg.RunningAnyPlan != nil; !g.running() || g.runs("heavy") != want {
+			t.Errorf("a stop waits: %v, and a plan's: %v, want %v", g.running(), g.runs("heavy"), want)
 		}
 		_ = g.Close()
 	}

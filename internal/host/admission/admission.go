@@ -18,7 +18,9 @@ import (
 const (
 	// LeastPatience is the shortest time after which a waiting call is let in even though no slot has come free.
 	LeastPatience = time.Second
-	roomPoll      = time.Millisecond
+	// A probe waits probePatience for a slot, and needs none once no call has been answered for probeAnywayAfter.
+	probePatience, probeAnywayAfter = 250 * time.Millisecond, 2 * time.Second
+	roomPoll                        = time.Millisecond
 )
 
 // Slots counts the calls in one server. It is safe for concurrent use. A nil Slots lets everything in at once.
@@ -34,6 +36,9 @@ type Slots struct {
 	// The calls in the server: Ebb's own, baseline that went straight in, and baseline that had to wait.
 	own, prompt, delayed int
 	waiting              []*Call
+	// silent counts baseline's streams that are open and idle.
+	silent   int
+	answered time.Time // when a baseline call last was
 	// entries counts Ebb's own calls. Those up to writtenOff are no longer in own, since a call has waited for them in vain.
 	entries, writtenOff uint64
 	// connected counts baseline's connections.
@@ -69,14 +74,40 @@ func (s *Slots) Extra(ctx context.Context) (leave func(), err error) {
 	}
 }
 
-// Probe counts a health probe, which waits for no slot.
-func (s *Slots) Probe() (leave func()) {
+// Probe takes a slot for a health probe, ahead of extra work. It fails if none comes free soon, since the probe could overtake
+// a call that has been let in. But a full server that has stopped answering is probed, or it would never be found to hang.
+func (s *Slots) Probe() (leave func(), ok bool) {
 	if s == nil {
-		return func() {}
+		return func() {}, true
 	}
-	s.awaitConnection()
-	s.change(func() { leave, s.probing = s.enterLocked(), false })
-	return leave
+	for began, patient := time.Now(), true; patient; time.Sleep(roomPoll) {
+		patient = time.Since(began) < probePatience
+		s.change(func() {
+			hasSlot := !s.isFullLocked() || time.Since(s.answered) > probeAnywayAfter
+			crowds := s.own > 0 && s.connections.exceededBy(s.connected+s.own+1)
+			if ok = hasSlot && (!crowds || !patient); ok {
+				leave = s.enterLocked()
+			}
+			s.probing = patient && !ok
+		})
+		if ok {
+			break
+		}
+	}
+	return leave, ok
+}
+
+// isFullLocked reports whether the server has no slot left, or has none if silent streams keep theirs, as they may.
+func (s *Slots) isFullLocked() bool {
+	return s.usedLocked() >= s.limit || s.usedLocked()+s.silent >= s.limit && s.prompt+s.silent <= s.limit
+}
+
+// displacesLocked reports whether a call behind so many others finds no slot, and would have found one without Ebb.
+// A delayed call counts like extra work, since without the delay it might have ended by now.
+// Whether a silent stream keeps its slot depends on the server, so the call waits if either is so.
+func (s *Slots) displacesLocked(ahead int) bool {
+	displaced := func(others int) bool { return s.usedLocked()+others >= s.limit && s.prompt+others < s.limit }
+	return displaced(ahead) || displaced(ahead+s.silent)
 }
 
 func (s *Slots) enterLocked() (leave func()) {
@@ -107,7 +138,7 @@ func (s *Slots) change(update func()) {
 	defer s.mu.Unlock()
 	update()
 	s.waiting = slices.DeleteFunc(s.waiting, func(c *Call) bool {
-		if c.state == waiting && !s.overConnectedLocked() && (s.usedLocked() < s.limit || s.prompt >= s.limit) {
+		if c.state == waiting && !s.overConnectedLocked() && !s.displacesLocked(0) {
 			c.enterLocked(delayed)
 		}
 		return c.state != waiting

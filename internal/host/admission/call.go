@@ -12,6 +12,7 @@ const (
 	waiting
 	prompt
 	delayed
+	silent
 )
 
 // Call is one baseline call. A nil Call never waits.
@@ -32,8 +33,7 @@ func (s *Slots) Baseline() *Call {
 	}
 	c := &Call{slots: s}
 	s.change(func() {
-		// A delayed call counts like extra work, since without the delay it might have ended by now.
-		if ahead := len(s.waiting); s.usedLocked()+ahead >= s.limit && s.prompt+ahead < s.limit || s.overConnectedLocked() {
+		if s.displacesLocked(len(s.waiting)) || s.overConnectedLocked() {
 			c.queueLocked()
 		} else {
 			c.enterLocked(prompt)
@@ -67,6 +67,8 @@ func (c *Call) leaveLocked() {
 		c.slots.prompt--
 	case delayed:
 		c.slots.delayed--
+	case silent:
+		c.slots.silent--
 	case ended:
 	}
 	c.state, c.letIn = ended, nil
@@ -125,11 +127,35 @@ func (c *Call) Refused() {
 // Answered ends a call that the server has served.
 func (c *Call) Answered() {
 	c.end(func(s *Slots) {
-		if c.state == prompt && c.ahead == c.promptAhead {
+		if s.answered = time.Now(); c.state == prompt && c.ahead == c.promptAhead {
 			s.accepted = max(s.accepted, c.ahead+1)
 			s.limit = min(max(s.limit, c.ahead+1), s.declared)
 		}
 	})
+}
+
+// Rest notes that a stream has gone idle, and leaves its slot to extra work.
+func (c *Call) Rest() {
+	if c != nil {
+		c.slots.change(func() {
+			if c.state != ended {
+				c.leaveLocked()
+				c.state = silent
+				c.slots.silent++
+			}
+		})
+	}
+}
+
+// Resume counts a stream again after Rest. It is in the server already, so it waits for nothing.
+func (c *Call) Resume() {
+	if c != nil {
+		c.slots.change(func() {
+			if c.state == silent {
+				c.enterLocked(prompt)
+			}
+		})
+	}
 }
 
 // End gives the call's slot back. It does nothing the second time.

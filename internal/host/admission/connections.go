@@ -6,9 +6,6 @@ import "time"
 // while baseline waits, from firstTrial after its last refusal. After so many trials, the limit is forgotten.
 const firstTrial, trialEvery, trials = 30 * time.Second, time.Second, 20
 
-// probePatience is how long a probe waits for extra work to give up the server's last connection.
-const probePatience = 250 * time.Millisecond
-
 // connectionLimit is what is known of a server that counts idle HTTP/1 connections as well as calls.
 type connectionLimit struct {
 	// most is zero unless the server has refused a call with one more connection open.
@@ -60,18 +57,6 @@ func (s *Slots) TurnedAway() {
 			s.connections.refusedAt(time.Now(), open)
 		}
 	})
-}
-
-// awaitConnection lets a probe go ahead of extra work, and not on top of it, in a server that is at its limit.
-func (s *Slots) awaitConnection() {
-	for began := time.Now(); time.Since(began) < probePatience; time.Sleep(roomPoll) {
-		s.mu.Lock()
-		full := s.own > 0 && s.connections.exceededBy(s.connected+s.own+1)
-		s.probing = true
-		if s.mu.Unlock(); !full {
-			return
-		}
-	}
 }
 
 // overConnectedLocked reports whether Ebb's own calls, which have a connection each, may be why the server has too many.

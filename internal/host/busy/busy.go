@@ -54,7 +54,7 @@ func (n *Counter) Begun() int64 { return n.begun.Load() }
 // nothing, and the zero value has ended.
 type Call struct {
 	n        *Counter
-	released func()
+	follower Follower // may be nil
 
 	mu       sync.Mutex
 	open     bool
@@ -69,13 +69,20 @@ type Call struct {
 }
 
 // Begin counts a call that has opened, and has asked for nothing yet.
-func (n *Counter) Begin() *Call { return n.BeginThen(func() {}) }
+func (n *Counter) Begin() *Call { return n.BeginWith(nil) }
 
-// BeginThen is Begin, and calls released each time that the call gives its Slot back.
-func (n *Counter) BeginThen(released func()) *Call {
+// Follower is told when a call goes idle, when it has traffic again, and when it no longer counts.
+type Follower interface {
+	Rest()
+	Resume()
+	End()
+}
+
+// BeginWith is Begin for a call that has a Follower.
+func (n *Counter) BeginWith(f Follower) *Call {
 	n.begun.Add(1)
 	n.open.Add(1)
-	c := &Call{n: n, released: released, open: true, began: time.Now()}
+	c := &Call{n: n, follower: f, open: true, began: time.Now()}
 	c.note(func() {})
 	return c
 }
@@ -167,7 +174,9 @@ func (c *Call) close(then func()) {
 func (c *Call) holdLocked(d time.Duration) {
 	if c.slot == nil {
 		c.n.working.Add(1)
-		c.slot = c.n.take()
+		if c.slot = c.n.take(); c.rested && c.follower != nil {
+			c.follower.Resume()
+		}
 	}
 	c.until = time.Now().Add(d)
 	if c.timer == nil {
@@ -196,6 +205,7 @@ func (c *Call) restLocked() {
 }
 
 func (c *Call) releaseLocked() {
+	defer c.tellLocked()
 	switch {
 	case c.slot == nil:
 		return
@@ -207,7 +217,16 @@ func (c *Call) releaseLocked() {
 	c.slot = nil
 	c.timer.Stop()
 	c.n.working.Add(-1)
-	c.released()
+}
+
+func (c *Call) tellLocked() {
+	switch {
+	case c.follower == nil:
+	case c.open:
+		c.follower.Rest()
+	default:
+		c.follower.End()
+	}
 }
 
 type callKey struct{}

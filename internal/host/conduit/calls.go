@@ -102,7 +102,7 @@ func (c *calls) beginLocked(id uint32, m method) call {
 			c.open = map[uint32]call{}
 		}
 		slot := c.slots.Baseline()
-		c.open[id] = call{Call: c.counter.BeginThen(slot.End), method: m, slot: slot}
+		c.open[id] = call{Call: c.counter.BeginWith(slot), method: m, slot: slot}
 	}
 	return c.getLocked(id)
 }

@@ -64,8 +64,8 @@ func (c *calls) http1Requests(t *tap) error {
 		k := c.begin(id, methods[string(words[0])])
 		id++
 		k.Asked()
-		c.awaitSlot(t, k)
 		t.advance(len(line))
+		c.awaitSlot(t, k)
 		h, err := readHead(t, true)
 		if err == nil {
 			err = skipBody(t, h, true, k.Asked)

@@ -14,7 +14,8 @@ func IsRefusal(status int) bool {
 	return status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable
 }
 
-// awaitSlot holds back the HTTP/1 call that starts at the parser's place, while extra work has its slot.
+// awaitSlot holds back the HTTP/1 call whose first line has been parsed, while extra work has its slot.
+// That line goes ahead, which no server can act on, so that the connection is not closed for being idle.
 func (c *calls) awaitSlot(t *tap, k call) {
 	if k.slot.MustWait() {
 		k.Asked()

@@ -71,17 +71,20 @@ func (p *Proxy) marksOf(s sockets) (marks []string) {
 	}
 	for _, listener := range s.listeners {
 		found, _ := filepath.Glob(filepath.Join(p.cfg.Marks, markPrefix+listener+"-*"))
-		marks = append(marks, found...)
+		marks = append(marks, slices.DeleteFunc(found, isForeign)...)
 	}
 	return marks
+}
+
+// isForeign reports whether a file is not one that this user has made. Anyone may write to the folder.
+func isForeign(file string) bool {
+	info, err := os.Lstat(file)
+	return err != nil || !info.Mode().IsRegular() || int(info.Sys().(*syscall.Stat_t).Uid) != os.Geteuid()
 }
 
 // inherit keeps a slot for each call that an earlier proxy left in the backend: until the
 // backend closes it, or until the backend is restarted if only a mark shows it.
 func (p *Proxy) inherit() {
-	if !p.isShared() {
-		return
-	}
 	s, err := p.sockets()
 	if err != nil {
 		p.cfg.Gate.Logger.Warn("calls that an earlier proxy left in the backend cannot be seen", "error", err)
@@ -96,7 +99,7 @@ func (p *Proxy) inherit() {
 	for range min(left, p.cfg.Gate.Slots-p.cfg.Gate.KeepFree) {
 		releases = append(releases, p.holdSlot())
 	}
-	p.inherited.Store(len(marks) > 0) // A call with no mark may be baseline's.
+	p.inherited.Store(len(marks) > 0 || !p.isShared()) // Otherwise a call with no mark may be baseline's.
 	go func() {
 		defer p.inherited.Store(false)
 		for len(releases) > 0 && wait.Sleep(p.open, 4*probeEvery) {

@@ -2,16 +2,19 @@ package proxy
 
 import (
 	"context"
+	"errors"
 	"io"
 	"log/slog"
 	"net"
 	"net/http/httptrace"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/lanternfeed/ebb/gate"
+	"github.com/lanternfeed/ebb/internal/base/extra"
 	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/transport"
 )
@@ -235,4 +238,38 @@ func TestACallThatHangsJustBeforeItsProxyIsKilledKeepsItsSlot(t *testing.T) {
 		t.Skip("expected to fail: nothing tells such a call from one that has since ended")
 	}
 	t.Error("the limit is gone: make this an ordinary test, and change the documents")
+}
+
+func TestAReplicasHungCallKeepsItsSlotAndHoldsUpAStopAcrossARestart(t *testing.T) {
+	t.Parallel()
+	port, marks := forsake(t, "127.0.3.6:0", "127.0.3.6", 0), t.TempDir()
+	replica := func(cfg *Config) { cfg.Backend, cfg.Marks = "http://127.0.3.6:"+port, marks }
+	p, h := hangingProxy(t, 0, replica)
+	defer close(h.answer)
+	var strays extra.Strays
+	err := p.guard(extra.With(t.Context(), extra.Mark{Strays: &strays}), func(ctx context.Context) error { return h.warm(ctx, Warmup{}) })
+	if !errors.Is(err, errHung) || len(strays.Plans()) != 1 || p.room() != 3 {
+		t.Errorf("%v, with %d counted and room for %d", err, len(strays.Plans()), p.room())
+	}
+	_ = p.Close()
+	next, _ := hangingProxy(t, 0, replica)
+	if next.inherit(); !next.holdsUpStop() || next.room() != 3 {
+		t.Errorf("the next proxy has room for %d, and holds up a stop: %v", next.room(), next.holdsUpStop())
+	}
+}
+
+func TestOnlyTheUsersOwnFilesAreMarks(t *testing.T) {
+	t.Parallel()
+	port := forsake(t, "127.0.3.7:0", "127.0.3.7", 0)
+	p, _ := hangingProxy(t, 2, func(cfg *Config) { cfg.Backend, cfg.Marks = "http://127.0.3.7:"+port, t.TempDir() })
+	name := filepath.Join(p.cfg.Marks, markPrefix+socketsAt(t, p.addr).listeners[0])
+	err := errors.Join(os.Mkdir(name+"-1", 0o700), os.Symlink(os.Args[0], name+"-2"))
+	if os.Geteuid() == 0 { // Only root can give a file away.
+		err = errors.Join(err, os.WriteFile(name+"-3", nil, 0o600), os.Chown(name+"-3", 65534, 65534))
+	} else if !isForeign("/etc/passwd") {
+		t.Error("root's file passes for this user's")
+	}
+	if p.inherit(); err != nil || p.holdsUpStop() || p.room() != 2 {
+		t.Errorf("%v, with room for %d, and a stop is held up: %v", err, p.room(), p.holdsUpStop())
+	}
 }

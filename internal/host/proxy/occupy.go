@@ -23,7 +23,7 @@ const slotLag = 2 * time.Millisecond
 
 // guard runs a call of extra work, and tells the watcher if it fails.
 func (p *Proxy) guard(ctx context.Context, call func(ctx context.Context) error) error {
-	err := p.occupy(ctx, call)
+	err := p.occupy(ctx, false, call)
 	if errors.Is(err, errHung) {
 		p.watcher.condemn(err)
 	} else if err != nil {
@@ -33,7 +33,7 @@ func (p *Proxy) guard(ctx context.Context, call func(ctx context.Context) error)
 }
 
 // occupy counts a call that baseline could do without, and gives it a context that outlives the caller's.
-func (p *Proxy) occupy(ctx context.Context, call func(ctx context.Context) error) error {
+func (p *Proxy) occupy(ctx context.Context, warmup bool, call func(ctx context.Context) error) error {
 	leave, err := p.slots.Extra(ctx)
 	if err != nil {
 		return errNoSlot
@@ -49,6 +49,7 @@ func (p *Proxy) occupy(ctx context.Context, call func(ctx context.Context) error
 		done <- call(ctx)
 	}()
 	began, note := time.Now(), mark{p: p}
+	retriable := func() bool { return warmup && p.isUnused() }
 	for _, limit := range []time.Duration{p.overdue(), p.cfg.Timeout} {
 		select {
 		case err := <-done:
@@ -57,15 +58,17 @@ func (p *Proxy) occupy(ctx context.Context, call func(ctx context.Context) error
 			return err
 		case <-time.After(time.Until(began.Add(limit))):
 		}
-		if !p.hasNoBaseline() {
+		// A replica exits with its calls still running, so an overdue one is no sign of a hang there.
+		if p.isShared() && !retriable() {
 			note.leave()
 		}
 	}
-	if p.hasNoBaseline() {
+	if retriable() {
 		hangUp()
 		note.remove()
 		return fmt.Errorf("%w in %v", errHung, p.cfg.Timeout)
 	}
+	note.leave()
 	p.writeOff(ctx, done, &note)
 	return fmt.Errorf("%w in %v", errHeld, p.cfg.Timeout)
 }
@@ -85,11 +88,11 @@ func (p *Proxy) answered(took time.Duration) {
 // isShared reports whether the backend is meant to serve baseline too.
 func (p *Proxy) isShared() bool { return p.baseline != nil || p.cfg.Gate.KeepFree > 0 }
 
-// hasNoBaseline reports whether hung calls could take no worker from baseline. That goes for a proxy that
-// awaits its first baseline call too, whose hung warm-up would otherwise leave it no slot to become ready with.
-func (p *Proxy) hasNoBaseline() bool {
+// isUnused reports whether the backend has yet to be given any work but warm-ups. One that drops calls while its model
+// loads would otherwise leave the proxy no slot to become ready with.
+func (p *Proxy) isUnused() bool {
 	if p.baseline == nil {
-		return !p.isShared()
+		return !p.isShared() && !p.watcher.wasOffered()
 	}
 	return !p.watcher.wasReady() && p.baseline.calls.Working() == 0 && p.gate.Stats().BaselineCalls == 0
 }
@@ -105,7 +108,7 @@ func (p *Proxy) holdSlot() (release func()) {
 }
 
 // writeOff keeps a hung call's slot taken until the backend is done with it. Hanging up would not
-// free its worker, and the next call would take one of baseline's.
+// free its worker, and the next call would take one of baseline's, or exceed the slots.
 func (p *Proxy) writeOff(ctx context.Context, done <-chan error, note *mark) {
 	job, _ := extra.From(ctx)
 	ended := job.Stray() // A warm-up is no job, and counts itself.

@@ -60,7 +60,7 @@ func TestAHungCallKeepsItsSlotWhileBaselineSharesTheBackend(t *testing.T) {
 	eventually(t, "the slots", func() bool { return p.room() == 2 })
 }
 
-func TestAHungCallIsHungUpOnWhereThereIsNoBaseline(t *testing.T) {
+func TestAFirstWarmUpIsHungUpOnWhereThereIsNoBaseline(t *testing.T) {
 	p, h := hangingProxy(t, 0)
 	defer close(h.answer)
 	if err := p.warmUp(t.Context()); !errors.Is(err, errHung) || (<-h.calls).Err() == nil || p.room() != 4 {

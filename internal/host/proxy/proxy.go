@@ -96,6 +96,7 @@ func New(cfg Config) (*Proxy, error) {
 	}
 	p.addr, p.backend = addr, b
 	cfg.Gate.Standby, cfg.Gate.Running = true, p.holdsUpStop
+	cfg.Gate.RunningAnyPlan = p.inherited.Load
 	g, err := gate.New(cfg.Gate)
 	if err != nil {
 		b.close()
@@ -143,7 +144,7 @@ func (p *Proxy) Run(ctx context.Context) {
 	grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), p.cfg.Notice)
 	defer cancel()
 	p.gate.Drain(grace)
-	stopListening := time.Now().Add(p.cfg.Timeout)
+	stopListening := time.Now().Add(2 * p.cfg.Timeout)
 	// Until a call has ended or is known to hang, the next proxy could not be told whether it holds a worker.
 	// Baseline's port stays open meanwhile, since that proxy may be waiting for this one to exit.
 	for p.isShared() && p.extra.Load() > 0 && wait.Sleep(p.open, probeGap) {

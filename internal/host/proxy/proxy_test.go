@@ -33,11 +33,15 @@ type shared struct {
 }
 
 func startShared(t *testing.T, warmup Warmup, handler http.HandlerFunc) shared {
+	return startSharedWith(t, time.Hour, warmup, handler)
+}
+
+func startSharedWith(t *testing.T, timeout time.Duration, warmup Warmup, handler http.HandlerFunc) shared {
 	backend := httptest.NewServer(handler)
 	t.Cleanup(backend.Close)
 	p, err := New(Config{
 		Gate:    gate.Config{Pool: "model", Slots: 8, KeepFree: 4, Logger: slog.New(slog.DiscardHandler)},
-		Backend: backend.URL, Baseline: "127.0.0.1:0", Health: "/health", Warmup: warmup, Timeout: time.Hour,
+		Backend: backend.URL, Baseline: "127.0.0.1:0", Health: "/health", Warmup: warmup, Timeout: timeout,
 	})
 	if err != nil {
 		t.Fatal(err)
@@ -211,4 +215,16 @@ func TestBaselineThatIsSlowerBesideExtraWorkBringsARest(t *testing.T) {
 		t.Fatal(err)
 	}
 	eventually(t, "a withdrawal", func() bool { return s.Gate().Stats().Reclaiming })
+}
+
+func TestBaselineThatKeepsComingPassesForTwiceTheTimeout(t *testing.T) {
+	t.Parallel()
+	const timeout = 500 * time.Millisecond
+	s := startSharedWith(t, timeout, Warmup{}, func(http.ResponseWriter, *http.Request) {})
+	began := time.Now()
+	s.stop()
+	eventually(t, "the drain's end", func() bool { return s.get("/") != nil })
+	if passed := time.Since(began); passed < 2*timeout {
+		t.Errorf("baseline was refused after %v", passed)
+	}
 }

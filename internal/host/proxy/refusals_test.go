@@ -3,8 +3,10 @@ package proxy
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"log/slog"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
@@ -148,4 +150,98 @@ func TestABackendThatIsFullBelowItsSlotsRefusesNoBaseline(t *testing.T) {
 		}
 	}
 	t.Error("the limit is gone: make this an ordinary test, and change the documents")
+}
+
+func TestAFullBackendThatIsAnsweringIsNotProbed(t *testing.T) {
+	t.Parallel()
+	r := startRefusing(t, 2, false)
+	r.watcher.examine(t.Context())
+	eventually(t, "the warm-up", func() bool { return r.inside.Load() == 1 })
+	r.release <- struct{}{}
+	eventually(t, "readiness", r.Ready)
+	for range 2 {
+		r.slots.Baseline().Wait(t.Context())
+	}
+	began := time.Now()
+	r.slots.Baseline().Answered()
+	if err := r.probe(t.Context()); !errors.Is(err, errUnprobed) && time.Since(began) < 2*time.Second {
+		t.Errorf("the probe went in: %v", err)
+	}
+	if r.watcher.examine(t.Context()); !r.Ready() {
+		t.Error("a probe that was left out counts as failed")
+	}
+	eventually(t, "a probe of a backend that has stopped answering", func() bool { return r.probe(t.Context()) == nil })
+}
+
+func TestAStreamThatHasPausedStillCountsTowardAFullBackend(t *testing.T) {
+	t.Parallel()
+	more := make(chan struct{})
+	s := startShared(t, Warmup{}, func(w http.ResponseWriter, r *http.Request) {
+		for r.URL.Path == "/events" && r.Context().Err() == nil {
+			_, _ = io.WriteString(w, ".")
+			_ = http.NewResponseController(w).Flush()
+			select {
+			case <-more:
+			case <-r.Context().Done():
+			}
+		}
+	})
+	resp, err := http.Get("http://" + s.BaselineAddr() + "/events")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer resp.Body.Close()
+	for range 7 {
+		if _, err := s.slots.Extra(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	mustWait := func() bool {
+		call := s.slots.Baseline()
+		defer call.End()
+		return call.MustWait()
+	}
+	eventually(t, "the pause", func() bool { return s.baseline.calls.Working() == 0 })
+	paused := mustWait()
+	more <- struct{}{}
+	if _, err := io.ReadFull(resp.Body, make([]byte, 2)); err != nil || !paused || !mustWait() {
+		t.Errorf("a call is sent to be refused: during the pause %v, %v", !paused, err)
+	}
+	eventually(t, "another pause", func() bool { return s.baseline.calls.Working() == 0 })
+	resp.Body.Close()
+	eventually(t, "the stream's slot", func() bool { return !mustWait() })
+}
+
+func TestTheConnectionOfAHeldCallDoesNotLookIdle(t *testing.T) {
+	t.Parallel()
+	const line, rest = "GET / HTTP/1.1\r\n", "Host: a\r\n\r\n"
+	backend, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer backend.Close()
+	p, _ := hangingProxy(t, 0, func(cfg *Config) {
+		cfg.Gate.Slots, cfg.Backend, cfg.Baseline, cfg.Timeout = 1, "http://"+backend.Addr().String(), "127.0.0.1:0", time.Hour
+	})
+	leave, _ := p.slots.Extra(t.Context())
+	caller, err := net.Dial("tcp", p.BaselineAddr())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer caller.Close()
+	_, _ = io.WriteString(caller, line+rest)
+	server, err := backend.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer server.Close()
+	for _, want := range []string{line, rest} {
+		got := make([]byte, 100)
+		if n, err := server.Read(got); string(got[:n]) != want {
+			t.Fatalf("the backend got %q, want %q: %v", got[:n], want, err)
+		}
+		if want == line {
+			leave()
+		}
+	}
 }

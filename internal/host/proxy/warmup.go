@@ -32,7 +32,11 @@ func (p *Proxy) joinWithdrawn(ctx context.Context) {
 func (p *Proxy) isWarming() bool { return p.warming.Load() > 0 }
 
 func (p *Proxy) probe(ctx context.Context) error {
-	defer time.AfterFunc(slotLag, p.slots.Probe())
+	leave, ok := p.slots.Probe()
+	if !ok {
+		return errUnprobed
+	}
+	defer time.AfterFunc(slotLag, leave)
 	return p.backend.probe(ctx)
 }
 
@@ -64,7 +68,7 @@ func (p *Proxy) warmUp(ctx context.Context) error {
 		for range width {
 			p.warming.Add(1)
 			round.Go(func() error {
-				err := p.occupy(ctx, func(ctx context.Context) error {
+				err := p.occupy(ctx, true, func(ctx context.Context) error {
 					defer p.warming.Add(-1)
 					return p.backend.warm(ctx, p.cfg.Warmup)
 				})

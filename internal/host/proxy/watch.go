@@ -20,6 +20,9 @@ const (
 	failureStands = time.Minute
 )
 
+// errUnprobed is a probe that was left out, since the backend is full and is answering baseline.
+var errUnprobed = errors.New("the backend has no slot for a probe")
+
 // valve is the part of a gate that the watcher turns.
 type valve interface {
 	Ready()
@@ -77,7 +80,7 @@ func (w *watcher) examine(ctx context.Context) {
 	probing, cancel := context.WithTimeout(ctx, probeTimeout)
 	err := w.probe(probing)
 	cancel()
-	if ctx.Err() != nil {
+	if ctx.Err() != nil || errors.Is(err, errUnprobed) {
 		return
 	}
 	w.change(0, func() {
@@ -184,6 +187,12 @@ func (w *watcher) serving() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.alive && (w.announced || w.excused) && !w.reclaimed
+}
+
+func (w *watcher) wasOffered() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.announced
 }
 
 func (w *watcher) wasReady() bool {
