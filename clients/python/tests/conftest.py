@@ -11,6 +11,8 @@ from ebb import _wire
 
 PATIENCE = 20  # It only ends a test that has failed.
 SCOPE = 77
+# A test's machine may be as slow as a disk that hangs.
+PATIENT = f"from ebb.outcomes import _spool; _spool._USUAL_WAIT = _spool._LONGEST_WAIT = {PATIENCE}; "
 
 
 class Agent:

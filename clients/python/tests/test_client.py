@@ -2,9 +2,13 @@ import asyncio
 import contextlib
 import contextvars
 import enum
+import itertools
 import multiprocessing
+import os
 import select
 import socket
+import subprocess
+import sys
 import threading
 import time
 
@@ -197,6 +201,158 @@ def test_a_step_counts_only_if_every_task_between_it_and_the_plan_is_taken(agent
         return taken and task.result()
 
     assert run_under_asyncio(agent, meanwhile, plan).integer() == (0 if taken else 1)
+
+
+@pytest.mark.parametrize(
+    "start",
+    [
+        lambda code: asyncio.create_task(code, context=contextvars.copy_context()),
+        lambda code: asyncio.create_task(code, context=asyncio.current_task().get_context()),
+        asyncio.Task,
+        asyncio.gather,
+        lambda code: asyncio.gather(asyncio.gather(code), asyncio.sleep(0)),
+        asyncio.shield,
+    ],
+)
+@pytest.mark.parametrize("taken", [False, True])
+def test_an_abandoned_task_gather_or_shield_takes_nothing(agent, meanwhile, start, taken):
+    async def plan():
+        if taken:
+            return await start(a_step())
+        await asyncio.wait([started := start(a_step())], timeout=0)
+        while not started.done():  # noqa: ASYNC110
+            await asyncio.sleep(0)
+
+    assert run_under_asyncio(agent, meanwhile, plan).integer() == (0 if taken else 1)
+
+
+@pytest.mark.parametrize("take", [lambda done: done, asyncio.gather, lambda done: asyncio.sleep(0, done.result())])
+def test_a_gather_may_be_taken_after_it_has_ended(agent, meanwhile, take):
+    async def plan():
+        await asyncio.wait([both := asyncio.gather(a_step(), a_step())])
+        await take(both)
+
+    assert run_under_asyncio(agent, meanwhile, plan).integer() == 0
+
+
+def a_step_on_a_thread():
+    with ebb.local("here"):
+        return "scores"
+
+
+def ignores_a_thread():
+    thread = threading.Thread(target=contextvars.copy_context().run, args=(a_step_on_a_thread,))
+    thread.start()
+    thread.join()
+
+
+def ignores_a_task_of_its_own_loop():
+    async def main():
+        await asyncio.wait([asyncio.create_task(a_step())])
+
+    asyncio.run(main())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/bug-abandoned-gather-served-in-part.md")
+@pytest.mark.parametrize("plan", [ignores_a_thread, ignores_a_task_of_its_own_loop])
+def test_a_plan_that_ignores_what_its_own_thread_or_loop_has_got_is_unfinished(agent, client, meanwhile, plan):
+    meanwhile(do, client, plan)
+    request = agent.start_plan()
+    _, returned = agent.expect(_wire.RETURN)
+    agent.result(request, "failed")
+    assert returned.integer() == 1
+
+
+def test_baseline_never_sees_ebbs_task_factory(agent, meanwhile):
+    seen, turns = set(), []
+
+    async def plan():
+        for turn in range(3):
+            turns.append(turn)
+            await asyncio.create_task(a_step())
+
+    async def baseline():
+        while len(turns) < 3:
+            await asyncio.sleep(0)
+            seen.add(asyncio.get_running_loop().get_task_factory())
+
+    assert run_under_asyncio(agent, meanwhile, plan, baseline).integer() == 0 and seen == {None}
+
+
+def test_a_plan_with_a_loop_of_its_own_is_woken_by_its_answer(agent, client, meanwhile):
+    async def call():
+        return await ebb.aio.stage("model").unary_unary("/m")(b"")
+
+    result = meanwhile(do, client, lambda: asyncio.run(call()))
+    request = agent.start_plan(cutoff=10 * PATIENCE, max_wait=PATIENCE)
+    asked, _ = agent.expect(_wire.CALL)
+    time.sleep(0.05)  # The loop falls asleep.
+    agent.send(_wire.REPLY, asked, 0, "", b"scores")
+    agent.expect(_wire.RETURN)
+    agent.result(request, "enhanced")
+    assert result.result().value == b"scores"
+
+
+async def a_read():
+    async with ebb.aio.read("features"):
+        await ebb.aio.pause()
+        return "features"
+
+
+def a_read_on_a_thread():
+    with ebb.read("features"):
+        return "features"
+
+
+@pytest.mark.parametrize("fill", [a_read, lambda: asyncio.to_thread(a_read_on_a_thread)])
+@pytest.mark.parametrize("turn", ["never comes", "is refused", "is late"])
+def test_a_read_that_baseline_shares_neither_waits_for_ebb_nor_gets_its_error(agent, meanwhile, fill, turn):
+    async def main():
+        client, shared = ebb.aio.Client(agent.address), []
+
+        async def plan():
+            shared.append(asyncio.create_task(fill()))
+            await asyncio.shield(shared[0])
+
+        async def baseline():
+            request = await asyncio.to_thread(agent.start_plan, 10 * PATIENCE, 0.001)
+            work, _ = await asyncio.to_thread(agent.expect, _wire.WORK)
+            if turn != "never comes":
+                agent.result(request, "late") if turn == "is late" else agent.send(_wire.REPLY, work, 8, "busy", b"")
+                while not shared[0].done():  # noqa: ASYNC110
+                    await asyncio.sleep(0.001)
+            return await asyncio.wait_for(asyncio.shield(shared[0]), PATIENCE)
+
+        await client.wait_for_agent(PATIENCE)
+        assert (await client.do(ebb.Request(), baseline, {"heavy": plan})).value == "features"
+        assert (await asyncio.to_thread(agent.expect, _wire.RETURN))[1].integer() == 1, "the plan fails instead"
+
+    agent.gives_turns = False
+    meanwhile(agent.accept)
+    asyncio.run(main())
+
+
+def test_a_batcher_that_a_plan_has_started_goes_on_reading_for_baseline(agent, meanwhile):
+    async def main():
+        client, began, asked, batchers = ebb.aio.Client(agent.address), asyncio.Event(), asyncio.Event(), []
+
+        async def batcher():
+            began.set()
+            await asked.wait()
+            return await a_read()
+
+        async def plan():
+            batchers.append(asyncio.create_task(batcher()))
+
+        await client.wait_for_agent(PATIENCE)
+        meanwhile(agent.start_plan, PATIENCE, 0.001)
+        await client.do(ebb.Request(), began.wait, {"heavy": plan})
+        asked.set()
+        await asyncio.sleep(0)
+        assert await batchers[0] == "features"
+
+    meanwhile(agent.accept)
+    asyncio.run(main())
 
 
 async def watch(task):
@@ -442,6 +598,58 @@ def test_a_forked_child_has_a_session_of_its_own_and_leaves_its_parents_alone(ag
     result = meanwhile(do, client, str)
     agent.result(agent.expect(_wire.BEGIN)[0], "holdout")
     assert result.result().reason == "holdout"
+
+
+def test_no_background_thread_takes_the_lock_of_tempfile_which_a_fork_would_leave_held(agent, monkeypatch):
+    code = """if True:
+        import ebb, sys, tempfile, threading
+        def gettempdir():
+            print(threading.current_thread().name)
+            return sys.argv[2]
+        tempfile.gettempdir = gettempdir
+        with ebb.Client(sys.argv[1]) as client:
+            client.wait_for_agent(20)
+    """
+    command = [sys.executable, "-c", code, agent.address, os.environ["EBB_SPOOL"]]
+    monkeypatch.delenv("EBB_SPOOL")
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
+        agent.accept()
+        assert process.stdout.read() == b"MainThread\n"
+
+
+def test_a_handler_that_raises_after_any_call_hangs_nothing_and_is_not_swallowed(agent, client, monkeypatch):
+    monkeypatch.setattr(ebb._session, "SILENCE", 10 * PATIENCE)
+
+    def interrupted(at):
+        returns = itertools.count()
+
+        def ring(frame, event, _):
+            if event == "c_return" and frame.f_globals["__name__"].startswith("ebb.") and next(returns) == at:
+                raise TimeoutError
+
+        sys.setprofile(ring)
+        try:
+            client.do(ebb.Request(endpoint="other"), str, {})
+        except TimeoutError:
+            return True
+        finally:
+            sys.setprofile(None)
+        assert next(returns) <= at, "it was swallowed"
+        return False
+
+    for at in itertools.count():
+        session = client._session
+        if not interrupted(at):
+            break
+        assert not (session.alive and session.listeners), "a request stays open"
+        if not session.alive:
+            agent.accept()
+            while client._session is session:
+                time.sleep(0.001)
+        client.do(ebb.Request(endpoint="next"), str, {})
+        while b"next" not in agent.expect(_wire.BEGIN)[1]._data:
+            pass
+        agent.result(0, "")
 
 
 def test_cancelling_a_held_request_cancels_its_plan_once_its_read_has_ended(agent, meanwhile):

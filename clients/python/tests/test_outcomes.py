@@ -13,7 +13,7 @@ import time
 from pathlib import Path
 
 import pytest
-from conftest import PATIENCE
+from conftest import PATIENCE, PATIENT
 
 from ebb import Outcomes, outcomes
 from ebb.outcomes import _folder, _sender
@@ -212,10 +212,6 @@ def await_empty(folder):
 def record_and_end(url, ending):
     start = "import ebb, os, sys; ebb.Outcomes._AFTER_EXIT = 0; ebb.Outcomes(sys.argv[1]).record('old', 1); "
     subprocess.run([sys.executable, "-c", PATIENT + start + ending, url], env=os.environ | {"EBB_CLUSTER": "old"})
-
-
-# A test's machine may be as slow as a disk that hangs.
-PATIENT = f"from ebb.outcomes import _spool; _spool._USUAL_WAIT = _spool._LONGEST_WAIT = {PATIENCE}; "
 
 
 @pytest.mark.parametrize("ending", ["pass", "os._exit(0)", "os.kill(os.getpid(), 15)", "os.kill(os.getpid(), 9)"])

@@ -1,9 +1,10 @@
 """Measures the CPU time that plans take from the interpreter, which baseline needs too. The agent rations it."""
 
 import threading
-import time
-from collections.abc import Callable, Coroutine, Generator
-from typing import Any, Protocol, TypeVar
+from collections.abc import Callable
+from typing import Protocol, TypeVar
+
+from ._greenlets import cpu_time
 
 T = TypeVar("T")
 
@@ -23,10 +24,15 @@ _meter = _Meter()
 
 def charge(account: Account) -> None:
     """Charges the thread's CPU time since it last charged the same account."""
-    now = time.thread_time_ns()
+    now = cpu_time()
     if _meter.account is account:
         account.spend(now - _meter.since)
     _meter.account, _meter.since = account, now
+
+
+def stop() -> None:
+    """Charges what the thread does next to nobody."""
+    _meter.account = None
 
 
 def mark(account: Account) -> None:
@@ -50,26 +56,3 @@ def metered(account: Account, code: Callable[..., T], *args: object) -> T:
     finally:
         charge(account)
         _meter.account, _meter.in_turn = outer
-
-
-class Metered(Coroutine[Any, Any, T]):
-    """A coroutine that charges each of its turns on the loop."""
-
-    def __init__(self, code: Coroutine[Any, Any, T], account: Account) -> None:
-        self._code, self._account = code, account
-
-    def send(self, value: object) -> object:
-        return metered(self._account, self._code.send, value)
-
-    def throw(self, *error: object) -> object:
-        return metered(self._account, self._code.throw, *error)
-
-    def close(self) -> None:
-        self._code.close()
-
-    def __await__(self) -> Generator[Any, None, T]:
-        return self._code.__await__()
-
-    def __getattr__(self, name: str) -> object:
-        """Debuggers and anyio look at a coroutine's frame."""
-        return getattr(self._code, name)

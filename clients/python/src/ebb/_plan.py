@@ -8,6 +8,8 @@ from typing import Any, NamedTuple, TypeVar
 from urllib.parse import quote
 
 from . import _cpu, _wire
+from ._greenlets import cpu_time
+from ._hand import Hand, in_hand
 from ._session import Session
 from ._types import CallError, PlanEnded, PlanError
 
@@ -15,6 +17,7 @@ T = TypeVar("T")
 Metadata = Iterable[tuple[str, str | bytes]]
 
 _DEADLINE_EXCEEDED, _RESOURCE_EXHAUSTED = 4, 8
+_TIMER_ROUNDING = 0.002  # seconds by which a loop may wake early, which would make a late plan a failed one
 _SLICE = 200e-6  # seconds for which a local stage computes before it gives way
 
 
@@ -27,6 +30,7 @@ class Run:
         self.exchanges: set[Exchange] = set()
         self.flushing = False
         self.reads: set[int] = set()
+        self.on_join: set[Callable[[], None]] = set()  # are called when baseline comes to await one of its tasks
         self.interrupt: Callable[[], object] = lambda: None
 
     def spend(self, nanoseconds: int) -> None:
@@ -66,13 +70,13 @@ class Scope:
         self.http: set[int] = set()  # the steps that make HTTP calls
         self._unfinished: set[int] = set()
         self._answered: set[int] = set()
-        self._in_hand: set[int] = set()
+        self.hand = Hand()
         self._slice_ends = 0.0
 
     def enter(self) -> None:
         current.set(self)
-        self._in_hand = in_hand.get(self._in_hand)
-        in_hand.set(self._in_hand)
+        self.hand = in_hand.get(self.hand)
+        in_hand.set(self.hand)
 
     def begin(self) -> int:
         """Counts a step as unfinished before it runs. `step` takes the id."""
@@ -81,18 +85,19 @@ class Scope:
         return ident
 
     @contextmanager
-    def step(self, begun: int = 0) -> Iterator[int]:
+    def step(self, begun: int = 0, *, even_late: bool = False) -> Iterator[int]:
         """Gives an id to something that the plan's result needs. If it raises, the plan fails, caught or not."""
         ident = begun or self.begin()
         _cpu.mark(self.run)
         try:
-            self.run.check()
+            if not even_late:
+                self.run.check()
             yield ident
         except Exception as error:
             self.run.blame(error)
             raise
         _cpu.mark(self.run)
-        in_hand.get(self._in_hand).add(ident)
+        in_hand.get(self.hand).take((ident,))
         self._answered.add(ident)
         self._unfinished.remove(ident)
 
@@ -101,7 +106,7 @@ class Scope:
         begun = self.begin()
 
         async def run() -> T:
-            with self.step(begun):
+            with self.step(begun, even_late=True):  # The work decides that, since baseline may share it.
                 return await work()
 
         return run()
@@ -119,7 +124,7 @@ class Scope:
         if error is not None:
             self.run.blame(error)
         run, unfinished = self.run, len(self._unfinished)
-        if left := len(self._answered - self._in_hand):
+        if left := len(self._answered - self.hand.answers):
             self.run.blame(PlanError("ebb: the plan returned without awaiting a task that made one of its steps"))
         run.session.returned(self.id, unfinished + left, run.error, late=not run.time_left(), http=len(self.http))
 
@@ -128,7 +133,7 @@ class Scope:
         with self.step() as ident:
             fields = _wire.integer(self.id) + _wire.integer(_wire.LOCAL_STAGE) + _wire.text(stage)
             self.run.session.send(_wire.frame(_wire.WORK, ident, fields))
-            with self._reported(ident, lambda: time.thread_time_ns() - self.paused_cpu):
+            with self._reported(ident, lambda: cpu_time() - self.paused_cpu):
                 yield
 
     @contextmanager
@@ -177,15 +182,16 @@ class Scope:
                 run.session.listeners.pop(ident, None)
 
     def should_pause(self) -> bool:
-        self.run.check()
+        if not self.run.time_left() and not in_hand.get(self.hand).may_be_shared():
+            raise PlanEnded
         return time.monotonic() >= self._slice_ends
 
     @contextmanager
     def paused(self) -> Iterator[None]:
         _cpu.mark(self.run)
-        began = time.thread_time_ns()
+        began = cpu_time()
         yield
-        self.paused_cpu += time.thread_time_ns() - began
+        self.paused_cpu += cpu_time() - began
         self._slice_ends = time.monotonic() + _SLICE
 
 
@@ -222,7 +228,8 @@ class Exchange:
         self._wake()
 
     def time_left(self, timeout: float | None = None) -> float:
-        return self._run.time_left() if timeout is None else min(self._run.time_left(), max(timeout, 0.0))
+        left = self._run.time_left() + _TIMER_ROUNDING
+        return left if timeout is None else min(left, max(timeout, 0.0))
 
     def _check(self) -> None:
         if not self._whole:
@@ -246,9 +253,12 @@ class Turn:
     def __init__(self, run: Run, ident: int, exchange: Exchange) -> None:
         self._run, self._id, self.exchange = run, ident, exchange
         self._began: int | None = None
+        self.refusal: PlanError | None = None
 
     def take(self) -> None:
         """Raises unless the read may begin."""
+        if self.refusal:
+            raise self.refusal
         self.exchange.message()
         self._run.reads.add(self._id)
         self._run.check()
@@ -266,7 +276,6 @@ def call_body(stage: str, method: str, metadata: Metadata | None, message: bytes
 
 
 current: ContextVar[Scope | None] = ContextVar("ebb_scope", default=None)
-in_hand: ContextVar[set[int]] = ContextVar("ebb_in_hand")  # the steps whose answers have reached the present task
 baseline_stores: ContextVar[set[str] | None] = ContextVar("ebb_stores", default=None)
 
 

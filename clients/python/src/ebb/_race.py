@@ -1,6 +1,7 @@
 """One request's part in the protocol. The agent decides; this only keeps its latest word, and the time."""
 
 import contextvars
+import logging
 import struct
 import time
 from collections.abc import Callable, Mapping
@@ -8,8 +9,9 @@ from typing import Generic, NamedTuple, TypeVar
 
 from . import _wire
 from ._plan import Run, Scope, baseline_stores, current
-from ._session import Session, log
+from ._session import Session
 from ._types import Explanation, PlanError, Request, Result
+from .outcomes._guest import log
 
 T = TypeVar("T")  # a result
 P = TypeVar("P")  # a plan's function
@@ -33,9 +35,12 @@ _UNHEARD = _Word(0, "no_agent")
 
 
 class Race(Generic[T, P]):
-    """Baseline runs inside `with race:`. Then wait while `time_left()` is positive, and call `finish`."""
+    """Call `begin`, and run baseline inside `with race:`. Then wait while `time_left()` is positive, and call `finish`.
 
-    def __init__(self, session: Session | None, request: Request, plans: Mapping[str, P]) -> None:
+    Call `abandon` in any case, since a signal's handler may raise at any point.
+    """
+
+    def __init__(self, request: Request, plans: Mapping[str, P]) -> None:
         now = time.monotonic()
         self._session: Session | None = None
         self._request, self._plans = request, plans
@@ -47,10 +52,12 @@ class Race(Generic[T, P]):
         self._over = self._told_done = False
         self._start = self._baseline_done = now
         self.wake: Callable[[], object] | None = None
+
+    def begin(self, session: Session | None) -> None:
         if current.get() is not None:  # Its time would pass for a real request's.
             self._word = _Word(0, "excluded")
         elif session is not None:
-            self._begin(session, now)
+            self._begin(session, self._start)
 
     def _begin(self, session: Session, now: float) -> None:
         self._id = session.next_id()
@@ -104,7 +111,7 @@ class Race(Generic[T, P]):
         try:
             run.check()
             self._context.run(self.launch, scope, self._plans[name], lambda value: self._values.update({run: value}))
-        except Exception as error:  # such as a limit on threads
+        except (PlanError, LookupError, RuntimeError, MemoryError) as error:  # such as a limit on threads
             scope.returned(error)
 
     def __enter__(self) -> None:
@@ -162,8 +169,8 @@ class Race(Generic[T, P]):
         return time.monotonic() - self._baseline_done if self.wake else 0.0
 
     def abandon(self) -> None:
-        """Ends a request whose hold was interrupted. It does nothing after `finish`."""
-        if not self._over:
+        """Ends a request that was interrupted. It does nothing after `finish`."""
+        if self._session and self._id in self._session.listeners:
             self._end(_wire.SERVED_BASELINE, 0)
 
     def _end(self, served: int, token_number: int) -> None:
@@ -189,4 +196,4 @@ _complaints: set[type[BaseException]] = set()
 def _complain(error: BaseException) -> None:
     if type(error) not in _complaints:
         _complaints.add(type(error))
-        log.error("ebb: a Request has a bad field, so it gets baseline: %s", error)
+        log(logging.ERROR, "ebb: a Request has a bad field, so it gets baseline: %s", error)

@@ -13,8 +13,7 @@ from collections.abc import Callable
 from typing import Protocol
 
 from . import _wire
-
-log = logging.getLogger("ebb")
+from .outcomes._guest import log
 
 SILENCE = 2.0  # seconds after which an agent that has not answered is given up
 REDIAL = 0.25  # seconds between tries to connect
@@ -34,13 +33,16 @@ class Listener(Protocol):
 
 
 class Session:
-    """Any thread may use it."""
+    """Any thread may use it.
+
+    A signal's handler that raises may cut a read or a write at any point. The session then ends, and is made anew.
+    """
 
     def __init__(self, sock: socket.socket) -> None:
         sock.setblocking(False)
         sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self.sock, self.fd = sock, sock.fileno()
-        self.alive = True
+        self.alive, self.process = True, os.getpid()
         self.next_id = _ids.__next__
         self.listeners: dict[int, Listener] = {}
         self.patience: dict[str, float] = {}  # by endpoint
@@ -54,6 +56,10 @@ class Session:
 
     def responsive(self, now: float) -> bool:
         """Notes that a request begins, and reports whether the agent is worth telling."""
+        if self.process != os.getpid():
+            self.disown()
+        if not self.alive:
+            return False
         if self._unanswered_since and now - self._unanswered_since > SILENCE:
             self.receive()
             if self._unanswered_since and now - self._unanswered_since > SILENCE:
@@ -75,6 +81,14 @@ class Session:
 
     def flush(self) -> None:
         """Writes what the socket takes at once. If another thread is writing, that one does it."""
+        try:
+            self._flush()
+        except BaseException as error:
+            self._shut_down()  # Whoever watches the socket sees that, and wakes the rest.
+            if not _is_the_sockets(error):
+                raise
+
+    def _flush(self) -> None:
         unsent = self.unsent
         while unsent and self.alive and self._sending.acquire(blocking=False):
             try:
@@ -88,8 +102,6 @@ class Session:
                     unsent.appendleft(memoryview(data)[sent:])
                     self.on_full()
                     return
-            except OSError:
-                self._shut_down()  # Whoever watches the socket sees that, and wakes the rest.
             finally:
                 self._sending.release()
 
@@ -101,15 +113,19 @@ class Session:
 
     def receive(self) -> None:
         """Acts on the frames that have arrived."""
+        try:
+            self._receive()
+        except BlockingIOError:
+            pass
+        except BaseException as error:
+            self.end()
+            if not _is_the_sockets(error):
+                raise
+
+    def _receive(self) -> None:
         with self._reading:
             while self.alive:
-                try:
-                    data = self.sock.recv(_CHUNK)
-                except BlockingIOError:
-                    return
-                except OSError:
-                    data = b""
-                if not data:
+                if not (data := self.sock.recv(_CHUNK)):
                     self.end()
                     return
                 self._unanswered_since = 0.0
@@ -169,7 +185,8 @@ class Session:
         """Is for the thread or task that watches the socket."""
         self.flush()
         self.end()
-        with self._reading, self._sending:
+        self._sending.acquire(timeout=LINGER)  # A write that was cut may have left it held.
+        with self._reading:
             self.sock.close()
 
     def disown(self) -> None:
@@ -180,6 +197,11 @@ class Session:
         self.sock.close()
 
 
+def _is_the_sockets(error: BaseException) -> bool:
+    """A handler's TimeoutError is an OSError too, but has no number."""
+    return isinstance(error, OSError) and error.errno is not None
+
+
 class Outage:
     """Logs once for each time that the agent is out of reach."""
 
@@ -188,16 +210,17 @@ class Outage:
 
     def note(self, error: BaseException) -> None:
         if not self.told:
-            log.warning("ebb: no agent at %s, so requests get baseline: %r", self._address.text, error)
+            log(logging.WARNING, "ebb: no agent at %s, so requests get baseline: %r", self._address.text, error)
         self.told = True
 
 
 _sessions: "weakref.WeakSet[Session]" = weakref.WeakSet()
 
 
-def _disown_all() -> None:
-    for session in _sessions:
-        session.disown()
+def disown_inherited() -> None:
+    for session in list(_sessions):
+        if session.process != os.getpid():
+            session.disown()
 
 
-os.register_at_fork(after_in_child=_disown_all)
+os.register_at_fork(after_in_child=disown_inherited)

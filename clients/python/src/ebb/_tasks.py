@@ -1,57 +1,134 @@
 """The asyncio tasks of a plan. Each is charged to the plan, and holds its steps' answers until its result is taken."""
 
 import asyncio
+import functools
 import sys
 from collections.abc import Callable, Coroutine, Generator, Iterator
 from contextlib import contextmanager
+from contextvars import Context, copy_context
+from types import FrameType
 from typing import Any, TypeVar
 
 from . import _cpu
-from ._plan import Run, current, in_hand
+from ._hand import Hand, in_hand, is_awaited, waiter_behind
+from ._plan import Run, current
 from ._types import PlanError
 
 T = TypeVar("T")
+_Factory = Callable[..., asyncio.Future[Any]]
 
 
-def watch(loop: asyncio.AbstractEventLoop) -> None:
-    """Is called for each plan, since the application may have set a task factory of its own meanwhile."""
-    if not isinstance(factory := loop.get_task_factory(), _Factory):
-        loop.set_task_factory(_Factory(factory))
+def _make_task(earlier: _Factory | None, loop: asyncio.AbstractEventLoop, code: Any, **options: Any) -> Any:
+    """Makes the tasks of plans, and leaves all others to the loop's own factory."""
+    context = options.get("context")
+    if (scope := current.get() if context is None else context.get(current)) and asyncio.iscoroutine(code):
+        return PlanTask(code, scope.run, loop, **options)
+    return earlier(loop, code, **options) if earlier else asyncio.Task(code, loop=loop, **options)
 
 
-class _Factory:
-    """Makes the tasks of plans, and leaves all others to the loop's earlier factory."""
+class _Turns(Coroutine[Any, Any, T]):
+    """A plan's coroutine. Only during its turns does the loop have Ebb's task factory, so baseline never sees that."""
 
-    def __init__(self, earlier: Callable[..., asyncio.Future[Any]] | None) -> None:
-        self._earlier = earlier
+    def __init__(self, code: Coroutine[Any, Any, T], run: Run, hand: Hand, loop: asyncio.AbstractEventLoop) -> None:
+        self._code, self._run, self._hand, self._loop = code, run, hand, loop
 
-    def __call__(self, loop: asyncio.AbstractEventLoop, code: Any, **options: Any) -> asyncio.Future[Any]:
-        if (scope := current.get()) and asyncio.iscoroutine(code):
-            return PlanTask(code, scope.run, loop=loop, **options)
-        return self._earlier(loop, code, **options) if self._earlier else asyncio.Task(code, loop=loop, **options)
+    def _turn(self, resume: Callable[..., object], *args: object) -> object:
+        if in_hand.get(None) is not self._hand:  # Tasks may be given one context to share.
+            in_hand.set(self._hand)
+            self._hand.began_in_time |= self._run.time_left() > 0
+        own = functools.partial(_make_task, earlier := self._loop.get_task_factory())
+        try:
+            self._loop.set_task_factory(own)
+            return _cpu.metered(self._run, resume, *args)
+        finally:
+            if self._loop.get_task_factory() is own:
+                self._loop.set_task_factory(earlier)
+
+    def send(self, value: object) -> object:
+        return self._turn(self._code.send, value)
+
+    def throw(self, *error: object) -> object:
+        return self._turn(self._code.throw, *error)
+
+    def close(self) -> None:
+        self._code.close()
+
+    def __await__(self) -> Generator[Any, None, T]:
+        return self._code.__await__()
+
+    def __getattr__(self, name: str) -> object:
+        """Debuggers and anyio look at a coroutine's frame."""
+        return getattr(self._code, name)
+
+
+def _pass_on(answers: set[int], taker: FrameType) -> bool:
+    """Gives answers to the code that has asked for a result, and reports whether that counts as taking them."""
+    module = str(taker.f_globals.get("__name__"))
+    # The callbacks of gather and shield fill a future of their own, which the plan may have abandoned.
+    outer = taker.f_locals.get("outer") if module == "asyncio.tasks" else None
+    if isinstance(outer, _AsyncioGathering):
+        if not isinstance(outer, _Gathering):
+            outer.__class__, outer.answers = _Gathering, set()
+        outer.answers |= answers
+        return True
+    if not module.startswith("asyncio.") and not _cpu.in_turn():
+        return False
+    if (hand := in_hand.get(None)) and (outer is None or is_awaited(outer)):
+        hand.take(answers)
+    return True
+
+
+_AsyncioGathering: Any = vars(asyncio.tasks)["_GatheringFuture"]
+
+
+class _Gathering(_AsyncioGathering):  # type: ignore[misc]
+    """The future of a `gather`, which holds its tasks' answers until its own result is taken."""
+
+    answers: set[int]
+
+    def set_result(self, value: object) -> None:
+        for callback, context in self._callbacks or ():  # A task that already awaits it will not ask.
+            if waiter_behind(callback) == "await" and (hand := context.get(in_hand)):
+                getattr(callback.__self__, "hand", hand).answers |= self.answers
+        super().set_result(value)
+
+    def __await__(self) -> Generator[Any, None, object]:
+        yield from super().__await__()
+        return self.result()
+
+    def result(self) -> object:
+        value = super().result()
+        _pass_on(self.answers, sys._getframe(1))
+        return value
 
 
 class PlanTask(asyncio.Task[T]):
     """Its answers pass to the task that takes its result. In any other case they stay here, which fails the plan.
 
-    A done-callback runs whether or not the plan still waits, so it takes nothing. Those of asyncio itself do, for
-    the task that added them, since they are how `gather` and its like wait.
+    A done-callback runs whether or not the plan still waits, so it takes nothing. Those of asyncio itself do,
+    since they are how `gather` and its like wait.
     """
 
-    def __init__(self, code: Coroutine[Any, Any, T], run: Run, **options: Any) -> None:
-        self._run, self._taken = run, False
-        self._answers: set[int] = set()
-        maker = asyncio.current_task(options.get("loop"))
+    def __init__(self, code: Coroutine[Any, Any, T], run: Run, loop: asyncio.AbstractEventLoop, **options: Any) -> None:
+        self._run, self._taken, self.hand = run, False, Hand(self, loop)
+        maker = asyncio.current_task(loop)
         self.in_library: bool = isinstance(maker, PlanTask) and maker.in_library
-        outer = in_hand.set(self._answers)  # The task copies the context.
-        try:
-            super().__init__(_cpu.Metered(code, run), **options)
-        finally:
-            in_hand.reset(outer)
+        super().__init__(_Turns(code, run, self.hand, loop), loop=loop, **options)
 
-    def _hand_over(self) -> None:
-        self._taken = True
-        in_hand.get(set()).update(self._answers)
+    def add_done_callback(self, callback: Callable[[Any], object], /, *, context: Context | None = None) -> None:
+        """Every way of waiting for a task comes here."""
+        hand, scope, waiter = self.hand, current.get(), waiter_behind(callback)
+        if not waiter:
+            hand.has_callback = True
+        elif scope is None:
+            hand.joined_by_baseline = True
+            for wake in self._run.on_join.copy():
+                wake()
+        elif waiter == "shield":
+            hand.shielded = True
+        else:
+            hand.awaited = True
+        super().add_done_callback(callback, context=copy_context() if context is None else context)
 
     def __await__(self) -> Generator[Any, None, T]:
         yield from super().__await__()
@@ -59,14 +136,14 @@ class PlanTask(asyncio.Task[T]):
 
     def result(self) -> T:
         value = super().result()
-        if _cpu.in_turn() or _caller().startswith("asyncio."):
-            self._hand_over()
+        self._taken |= _pass_on(self.hand.answers, sys._getframe(1))
         return value
 
     def exception(self) -> BaseException | None:
         """A task group asks only this of its tasks."""
-        if (error := super().exception()) is None and _caller() == "asyncio.taskgroups":
-            self._hand_over()
+        error, asker = super().exception(), sys._getframe(1)
+        if error is None and asker.f_globals.get("__name__") == "asyncio.taskgroups":
+            self._taken |= _pass_on(self.hand.answers, asker)
         return error
 
     def cancel(self, msg: object = None) -> bool:
@@ -88,9 +165,3 @@ def in_library() -> Iterator[None]:
         yield
     finally:
         task.in_library = False
-
-
-def _caller() -> str:
-    """Returns the module that has called the present method."""
-    frame = sys._getframe(1).f_back
-    return str(frame.f_globals.get("__name__")) if frame else ""

@@ -5,7 +5,6 @@ import atexit
 import contextlib
 import contextvars
 import functools
-import os
 import queue
 import select
 import socket
@@ -15,14 +14,16 @@ import weakref
 from collections.abc import Callable, Iterator, Mapping
 from typing import Any, Concatenate, ParamSpec, TypeVar
 
-from . import _cpu, _wire, _workers
+from . import _cpu, _greenlets, _wire, _workers
 from ._channel import Channel, Method
 from ._plan import Exchange, Metadata, Part, Scope, current, reader, scope_for
 from ._race import Race
-from ._session import LINGER, REDIAL, SILENCE, Outage, Session
+from ._read import Read
+from ._session import LINGER, REDIAL, SILENCE, Outage, Session, disown_inherited
 from ._types import PlanError, Request, Result
 from ._workers import Signal
 from .outcomes import AgentOutcomes
+from .outcomes._guest import PerProcess, start, will_fork_unsafely
 
 T = TypeVar("T")
 P = ParamSpec("P")
@@ -35,20 +36,20 @@ class Client:
     """
 
     def __init__(self, agent: str | None = None) -> None:
-        self._address = _wire.Address(agent)
-        self._outcomes = AgentOutcomes("http://" + self._address.text)
+        address = _wire.Address(agent)
+        outcomes = self._outcomes = AgentOutcomes("http://" + address.text)
+        self._keepers = PerProcess(lambda: _Keeper(address, outcomes))
         self._closed = False
-        self._reset()
-        self._start()
-        _clients.add(self)
+        if not will_fork_unsafely():
+            self._keepers.get().start()
 
-    def _reset(self) -> None:
-        self._session: Session | None = None
-        self._connected, self._started = threading.Event(), threading.Lock()
-
-    def _start(self) -> None:
-        if self._started.acquire(blocking=False):
-            threading.Thread(target=self._keep_connected, name="ebb-agent", daemon=True).start()
+    @property
+    def _session(self) -> Session | None:
+        if self._closed:
+            return None
+        if (keeper := self._keepers.get()).session is None:
+            keeper.start()
+        return keeper.session
 
     def do(self, request: Request, baseline: Callable[[], T], plans: Mapping[str, Callable[[], T]]) -> Result[T]:
         """Runs baseline on this thread, and at most one plan at a time on another.
@@ -56,12 +57,11 @@ class Client:
         It returns when baseline is done and the plan has finished, failed or reached the cutoff.
         It raises only what baseline raises.
         """
-        if self._session is None:
-            self._start()
-        race: _Race[T] = _Race(self._session, request, plans)
-        with race:
-            value = baseline()
+        race: _Race[T] = _Race(request, plans)
         try:
+            race.begin(self._session)
+            with race:
+                value = baseline()
             if race.time_left() > 0:
                 signal = Signal()
                 race.wake = signal.set
@@ -72,26 +72,20 @@ class Client:
             race.abandon()
 
     def record(self, token: str | None, outcome: float, name: str | None = None) -> None:
-        """Reports how the reply that carried the token turned out. It never waits: see `Outcomes`."""
+        """Reports how the reply that carried the token turned out. It never waits for the ledger."""
         self._outcomes.record(token, outcome, name)
 
     def wait_for_agent(self, timeout: float = 5.0) -> bool:
         """Returns whether the agent was reached in time. No request needs this."""
-        self._start()
-        return self._connected.wait(timeout)
+        (keeper := self._keepers.get()).start()
+        return keeper.connected.wait(timeout)
 
     def close(self, timeout: float = 30.0) -> bool:
         """Returns whether the ledger has answered for every outcome. `do` then runs baseline only."""
         saved = self._outcomes.close(timeout)
         self._closed = True
-        if session := self._session:
-            session.flush()
-            session.end()
+        self._keepers.get().close()
         return saved
-
-    def _flush(self) -> None:
-        if session := self._session:
-            session.flush()
 
     def __enter__(self) -> "Client":
         return self
@@ -99,18 +93,43 @@ class Client:
     def __exit__(self, *_: object) -> None:
         self.close()
 
+
+class _Keeper:
+    """Keeps one process connected to the agent."""
+
+    def __init__(self, address: _wire.Address, outcomes: AgentOutcomes) -> None:
+        self._address, self._outcomes = address, outcomes
+        self.session: Session | None = None
+        self.connected = threading.Event()
+        self._running, self._closed = threading.Lock(), False
+        disown_inherited()
+        _keepers.get().add(self)
+
+    def start(self) -> None:
+        if not self._running.locked():
+            start("ebb-agent", self._keep_connected)  # If it cannot, the next request tries.
+
+    def close(self) -> None:
+        self._closed = True
+        if session := self.session:
+            session.flush()
+            session.end()
+
     def _keep_connected(self) -> None:
+        if not self._running.acquire(blocking=False):
+            return
         outage = Outage(self._address)
         while not self._closed:
+            next_try = time.monotonic() + REDIAL
             try:
-                session = self._session = self._connect()
+                session = self.session = self._connect()
             except OSError as error:
                 outage.note(error)
             else:
                 outage.told = False
                 self._outcomes.send_saved()
                 self._watch(session)
-            time.sleep(REDIAL)
+            time.sleep(max(next_try - time.monotonic(), 0))
 
     def _connect(self) -> Session:
         sock = socket.create_connection((self._address.host, self._address.port), SILENCE)
@@ -125,7 +144,7 @@ class Client:
     def _watch(self, session: Session) -> None:
         readable = select.poll()
         readable.register(session.fd, select.POLLIN)
-        self._connected.set()
+        self.connected.set()
         try:
             while session.alive and not self._closed:
                 if readable.poll(LINGER * 1000 if session.listeners or session.unsent else None):
@@ -133,22 +152,19 @@ class Client:
                 else:
                     session.flush()
         finally:
-            self._connected.clear()
+            self.connected.clear()
             session.close()
 
 
-_clients: "weakref.WeakSet[Client]" = weakref.WeakSet()
+_keepers: "PerProcess[weakref.WeakSet[_Keeper]]" = PerProcess(weakref.WeakSet)
 
 
-def _for_each_client(act: Callable[[Client], None]) -> None:
-    for client in list(_clients):
-        act(client)
-
-
-os.register_at_fork(after_in_child=lambda: _for_each_client(Client._reset))
-atexit.register(
-    _for_each_client, Client._flush
-)  # The session stays, so that a draining agent awaits the last outcomes.
+@atexit.register
+def _flush_all() -> None:
+    """The sessions stay, so that a draining agent awaits the last outcomes."""
+    for keeper in list(_keepers.get()):
+        if session := keeper.session:
+            session.flush()
 
 
 class _Race(Race[T, Callable[[], T]]):
@@ -158,13 +174,15 @@ class _Race(Race[T, Callable[[], T]]):
 
 def _run_in(scope: Scope, code: Callable[[], None]) -> BaseException | None:
     scope.enter()
-    _cpu.charge(scope.run)
     failure = None
-    try:
-        code()
-    except BaseException as error:
-        failure = error
-    _cpu.charge(scope.run)
+    with _greenlets.timed_apart():
+        _cpu.charge(scope.run)
+        try:
+            code()
+        except BaseException as error:
+            failure = error
+        _cpu.charge(scope.run)
+        _cpu.stop()
     scope.returned(failure)
     return failure
 
@@ -264,12 +282,13 @@ def read(store: str) -> Iterator[None]:
         yield
         return
     signal = Signal()
-    if asyncio._get_running_loop():
-        with scope.step():
-            raise PlanError("ebb: waiting for a turn would block the event loop, so use `async with ebb.aio.read`")
-    with scope.turn(store, signal.set) as turn:
-        _await(scope, turn.exchange, signal)
-        turn.take()
+    with Read(scope, store, signal.set) as reading:
+        if (turn := reading.ask()) and asyncio._get_running_loop():
+            why = "ebb: waiting for a turn would block the event loop, so use `async with ebb.aio.read`"
+            turn.refusal = PlanError(why)
+        elif turn:
+            _await(scope, turn.exchange, signal)
+        reading.begin()
         yield
 
 

@@ -3,20 +3,20 @@
 import contextlib
 import contextvars
 import functools
-import os
 import queue
 import threading
 from collections.abc import Callable
 
+from .outcomes._guest import PerProcess
+
 _MOST_IDLE = 64
-_idle: list[queue.SimpleQueue[Callable[[], object]]] = []
-os.register_at_fork(after_in_child=_idle.clear)
+_idle: PerProcess[list[queue.SimpleQueue[Callable[[], object]]]] = PerProcess(list)
 
 
 def start(code: Callable[[], object]) -> None:
     """Runs code, which must not raise, in a copy of the present context."""
     try:
-        inbox = _idle.pop()
+        inbox = _idle.get().pop()
     except IndexError:
         inbox = queue.SimpleQueue()
         threading.Thread(target=_serve, args=(inbox,), name="ebb-plan", daemon=True).start()
@@ -25,8 +25,8 @@ def start(code: Callable[[], object]) -> None:
 
 def _serve(inbox: queue.SimpleQueue[Callable[[], object]]) -> None:
     inbox.get()()
-    while len(_idle) < _MOST_IDLE:
-        _idle.append(inbox)
+    while len(idle := _idle.get()) < _MOST_IDLE:
+        idle.append(inbox)
         inbox.get()()
 
 

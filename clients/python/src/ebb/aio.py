@@ -3,6 +3,7 @@
 import asyncio
 import atexit
 import contextlib
+import contextvars
 import functools
 import socket
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Mapping
@@ -12,6 +13,7 @@ from . import _cpu, _tasks, _wire
 from ._channel import Channel, Method
 from ._plan import Metadata, Part, Run, Scope, current, reader, scope_for
 from ._race import Race
+from ._read import Read
 from ._session import LINGER, REDIAL, SILENCE, Outage, Session
 from ._types import PlanEnded, Request, Result
 from .outcomes import AgentOutcomes
@@ -50,10 +52,11 @@ class Client:
         It returns when baseline is done and the plan has finished, failed or reached the cutoff.
         It raises only what baseline raises. A plan that is no longer wanted is cancelled, once baseline has ended.
         """
-        race: _Race[T] = _Race(None if self._closed else self._keeper().session_in_use(), request, plans)
-        with race:
-            value = await baseline()
+        race: _Race[T] = _Race(request, plans)
         try:
+            race.begin(None if self._closed else self._keeper().session_in_use())
+            with race:
+                value = await baseline()
             while (left := race.time_left()) > 0:
                 signal = _Signal()
                 race.wake = signal.set
@@ -63,7 +66,7 @@ class Client:
             race.abandon()
 
     def record(self, token: str | None, outcome: float, name: str | None = None) -> None:
-        """Reports how the reply that carried the token turned out. It never waits: see `Outcomes`."""
+        """Reports how the reply that carried the token turned out. It never waits for the ledger."""
         self._outcomes.record(token, outcome, name)
 
     async def wait_for_agent(self, timeout: float = 5.0) -> bool:
@@ -101,7 +104,7 @@ class _Keeper:
         self._session: Session | None = None
         self._flushing = False
         self.connected = asyncio.Event()
-        self.task = loop.create_task(self._keep_connected())
+        self.task = contextvars.Context().run(loop.create_task, self._keep_connected())  # It is no plan's.
 
     def session_in_use(self) -> Session | None:
         if self._session is not None and not self._flushing:
@@ -205,12 +208,14 @@ class _Signal:
         self._future: asyncio.Future[None] = asyncio.get_running_loop().create_future()
 
     def set(self) -> None:
-        if not self._future.done():
+        """Any thread may call it: a plan of the client for threads may run a loop of its own."""
+        if (loop := self._future.get_loop()) is not asyncio._get_running_loop():
+            with contextlib.suppress(RuntimeError):  # The loop has closed.
+                loop.call_soon_threadsafe(self.set)
+        elif not self._future.done():
             self._future.set_result(None)
 
-    async def wait(self, seconds: float | None) -> None:
-        if seconds is None:
-            return await self._future
+    async def wait(self, seconds: float) -> None:
         timer = self._future.get_loop().call_later(seconds, self.set)
         try:
             await self._future
@@ -245,7 +250,6 @@ class _Race(Race[T, Callable[[], Awaitable[T]]]):
             with contextlib.suppress(RuntimeError):  # The loop has closed.
                 task.get_loop().call_soon_threadsafe(self._cancel, task)  # A read may end on another thread.
 
-        _tasks.watch(asyncio.get_running_loop())
         task = _start_in(scope, run)
         scope.run.interrupt = interrupt
 
@@ -265,7 +269,8 @@ def _start_in(scope: Scope, code: Callable[[], Awaitable[T]]) -> asyncio.Task[T]
         _running.remove(task)
         scope.returned(PlanEnded() if task.cancelled() else task.exception())
 
-    task = _tasks.PlanTask(run(), scope.run)
+    task = _tasks.PlanTask(run(), scope.run, asyncio.get_running_loop())
+    task.hand.awaited = True
     _running.add(task)
     task.add_done_callback(report)
     return task
@@ -282,8 +287,7 @@ class _Method(Method):
         signal = _Signal()
         with scope.exchange(_wire.CALL, body, signal.set, begun) as exchange:
             _flush_soon(scope.run)
-            # The plan's end wakes its calls, so only a shorter timeout needs a timer.
-            await signal.wait(timeout if timeout is not None and timeout < exchange.time_left() else None)
+            await signal.wait(exchange.time_left(timeout))
             return self._decode(exchange.message())
 
 
@@ -347,16 +351,12 @@ async def read(store: str) -> AsyncIterator[None]:
     if (scope := reader(store)) is None:
         yield
         return
-    signal, loop = _Signal(), asyncio.get_running_loop()
-
-    def wake() -> None:  # A plan of the client for threads may run a loop of its own.
-        with contextlib.suppress(RuntimeError):  # The loop has closed.
-            loop.call_soon_threadsafe(signal.set)
-
-    with scope.turn(store, wake) as turn:
-        scope.run.session.flush()
-        await signal.wait(None)
-        turn.take()
+    signal = _Signal()
+    with Read(scope, store, signal.set) as reading:
+        if turn := reading.ask():
+            scope.run.session.flush()
+            await signal.wait(turn.exchange.time_left())
+        reading.begin()
         with _tasks.in_library():
             yield
 

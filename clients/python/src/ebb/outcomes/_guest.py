@@ -25,14 +25,11 @@ class PerProcess(Generic[T]):
         self._made: dict[int, T] = {}
 
     def get(self) -> T:
-        if (own := self.peek()) is None:
+        if (own := self._made.get(os.getpid())) is None:
             own = self._made.setdefault(os.getpid(), self._make())
             for ancestor in self._made.keys() - {os.getpid()}:  # A descendant could get its id.
                 self._made.pop(ancestor, None)
         return own
-
-    def peek(self) -> T | None:
-        return self._made.get(os.getpid())
 
 
 def start(name: str, code: Callable[[], object]) -> bool:
