@@ -51,19 +51,26 @@ type driven struct {
 // startDrivers asks for an agent's address for each driver that needs one.
 func startDrivers(t testing.TB, relay string, agent func() string) map[string]driver {
 	drivers := map[string]driver{"go": goDriver(t, relay)}
-	env := func() []string {
-		return []string{"EBB_AGENT=" + agent(), "EBB_SPOOL=" + t.TempDir(), "PYTHONPATH=../../clients/python/src"}
-	}
 	for _, style := range []string{"threads", "asyncio"} {
-		drivers[style] = programDriver(t, env(), needProgram(t, "python3"), "-B", "../../clients/python/tests/conformance.py", style)
+		drivers[style] = programDriver(t, clientEnv(t, agent()), needProgram(t, "python3"), "-B", "../../clients/python/tests/conformance.py", style)
 	}
+	java := javaProgram(t, "Conformance")
+	drivers["java"] = programDriver(t, clientEnv(t, agent()), java[0], java[1:]...)
+	return drivers
+}
+
+func clientEnv(t testing.TB, agent string) []string {
+	return []string{"EBB_AGENT=" + agent, "EBB_SPOOL=" + t.TempDir(), "PYTHONPATH=../../clients/python/src"}
+}
+
+// javaProgram compiles the Java client, and returns the command that runs one of its test classes.
+func javaProgram(t testing.TB, class string) []string {
 	classes := t.TempDir()
 	sources := must(filepath.Glob("../../clients/java/src/*/java/io/github/lanternfeed/ebb/*.java"))
 	if said, err := exec.Command(needProgram(t, "javac"), append(sources, "-d", classes)...).CombinedOutput(); err != nil {
 		t.Fatalf("javac: %v: %s", err, said)
 	}
-	drivers["java"] = programDriver(t, env(), needProgram(t, "java"), "-cp", classes, "io.github.lanternfeed.ebb.Conformance")
-	return drivers
+	return []string{needProgram(t, "java"), "-cp", classes, "io.github.lanternfeed.ebb." + class}
 }
 
 func goDriver(t testing.TB, relay string) driver {
