@@ -39,7 +39,7 @@ func everyRoleBut(kept ...transport.Role) []transport.Role {
 // mayCall is the most that each method may allow. One that is not listed must be for servers alone.
 func mayCall(method string) []transport.Role {
 	switch strings.TrimPrefix(method, "/ebb.v1.") {
-	case "Admin/Locate", "Admin/Status", "Admin/Explain", "Admin/Confirm", "Admin/GetConfig", "Admin/History",
+	case "Admin/Locate", "Admin/Status", "Admin/Explain", "Admin/Confirm", "Admin/GetConfig", "Admin/GetControls", "Admin/History",
 		"Ledger/Estimate", "Ledger/Scan", "Ledger/Report", "Ledger/Describe", "Quorum/Probe":
 		return []transport.Role{transport.Viewer, transport.Operator, transport.Server}
 	case "Admin/Change", "Ledger/Restore", "Ledger/Prune", "Ledger/Keys", "Admin/Bequeath", "Admin/Inherit", "Quorum/Retire":

@@ -34,9 +34,10 @@ func (b *Brain) Idle() bool { return b.traffic.idle() }
 
 func (b *Brain) facts(p *pool) advice.Pool {
 	facts := advice.Pool{Spare: p.spare(&p.resource), Booking: overbookOpportunistic, CoreShare: 1}
-	// Until gates have timed some work in their slots, for this leader or an earlier one, costs are as declared, in a core's time.
-	if p.extra > 0 || slices.ContainsFunc(b.plans, func(each *plan) bool { return each.hasLearnedCost(p.Name) }) {
+	if p.extra > 0 { // Until gates have timed some work in their slots, costs are as declared, in a core's time.
 		facts.CoreShare = max(b.coreShare(p.Name), 1e-3)
+	} else if slices.ContainsFunc(b.plans, func(each *plan) bool { return each.hasLearnedCost(p.Name) }) {
+		facts.CoreShare = max(1-p.surplusShare, 1e-3)
 	}
 	facts.Held = slices.ContainsFunc(b.plans, b.isStopped)
 	if b.valued() {

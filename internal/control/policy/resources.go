@@ -66,7 +66,7 @@ type pool struct {
 	shards     map[string]*resource // the live ones
 	shardNames []string             // sorted
 
-	// surplusShare is the part of the gates' time that was not core time, when they last reported.
+	// surplusShare is the part of the gates' time that was not core time, when this leader or an earlier one last saw them work.
 	surplusShare float64
 
 	store storeState
@@ -171,7 +171,7 @@ func (p *pool) learn(elapsed time.Duration, r *pb.PoolReport) {
 	p.elapsed = p.elapsed*keep + elapsed.Seconds()
 	p.fade(keep)
 	p.add(r.GetGates().GetUse())
-	if r.GetGates().GetUse().GetTotal() > 0 {
+	if r.GetGates().GetUse().GetTotal() > 0 && p.extra > 0 {
 		p.surplusShare = ratio(p.surplus, p.total)
 	}
 	p.latest.fade(fade(elapsed, step))

@@ -35,7 +35,7 @@ func (b *Brain) coreShare(name string) float64 {
 		if p.Name == name && p.Store {
 			return 0
 		} else if p.Name == name {
-			return 1 - p.surplusShare
+			return 1 - ratio(p.surplus, p.total)
 		}
 	}
 	return 1

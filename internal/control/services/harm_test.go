@@ -64,10 +64,14 @@ func TestAPlanThatHarmsAnotherServiceIsCut(t *testing.T) {
 			if t.Log(first, later); first == 0 || first > 25 || later > 12 || w.tenants[1].attempts < 400 {
 				t.Errorf("it did harm for %d s of 40, and then %d of 80, and the victim's plan has %v attempts a second", first, later, w.tenants[1].attempts)
 			}
+			rests := func(c *pb.CutStatus) bool { return c.NextTryS > 15 }
+			for i := 0; i < 300 && !slices.ContainsFunc(w.tenants[0].terms.Cuts, rests); i++ {
+				w.run(time.Second)
+			}
 			w.failOver()
 			w.all.SetClock(w.now, 1)
 			if harmed := w.harmedFor(15); harmed > 0 {
-				t.Errorf("after a failover it did harm for %d s", harmed)
+				t.Errorf("after a failover in its rest, it did harm for %d s", harmed)
 			}
 		})
 	}
@@ -96,6 +100,7 @@ func TestASafeStartsLimitOutlastsAFailoverAndAMove(t *testing.T) {
 			w := harmWorld(t, 0, func(_ *world, perSecond float64, r *result) {
 				r.baseline = time.Duration(float64(r.baseline/4+30*time.Millisecond) * (1 + perSecond/1000))
 			})
+			w.troubled = true
 			limited := func() bool {
 				s, _, _ := w.all.Status(w.now, "")
 				return slices.ContainsFunc(s.Cuts, func(c *pb.CutStatus) bool { return c.State == "limited" })

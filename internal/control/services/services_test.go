@@ -64,6 +64,7 @@ type world struct {
 	tenants  []*tenant
 	reach    []cells.Reach // where the gates are, or nil
 	surplus  float64       // the part of their time that is not core time
+	troubled bool          // cells are dealing with trouble, so the leader leaves probes to them
 	unheard  bool          // no relay reaches the leader
 }
 
@@ -103,6 +104,11 @@ func (w *world) run(d time.Duration) {
 		for _, n := range w.tenants {
 			n.attempts += w.serve(n, gates) / d.Seconds()
 			r := n.meter.Drain(round)
+			for _, e := range r.Endpoints {
+				if w.troubled {
+					e.Troubled = e.Baseline
+				}
+			}
 			if n.zone != "" {
 				meter.Locate(r, n.zone, n.cell)
 			}
