@@ -73,7 +73,7 @@ func writeImport(w io.Writer, r succession.Result) {
 	}
 	if r.Estimates {
 		fmt.Fprintln(w, "The estimates are the source's.")
-	} else {
+	} else if !r.NoLedger {
 		fmt.Fprintln(w, "This cluster keeps its own estimates. `ebb value` counts the imported records too.")
 	}
 	if r.Config {

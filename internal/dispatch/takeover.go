@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -12,18 +13,43 @@ import (
 const (
 	// It asks them for that during its first askFor, and again after no report for awayAfter, since another may have served them meanwhile.
 	askFor, awayAfter = 3 * time.Second, 2 * time.Second
-	// Over maxSaved bytes, nothing is handed over, and the successor measures the cell afresh.
-	maxSaved = 16 << 10
+	// Every client is sent the state again and again, so what can be measured afresh gets only usualSaved bytes. All cuts fit in maxSaved.
+	usualSaved, maxSaved = 16 << 10, 384 << 10
 )
 
-// save returns what a successor should know, encoded.
+// save returns what a successor should know, encoded. If room is short, the levels go first, then the cutoffs, and then the cuts' evidence.
 func (c *Cell) save(h *harm) []byte {
-	saved, err := proto.Marshal(&pb.SavedCell{Name: c.cfg.Name, Scope: h.scope.Save(), Cutoffs: h.tails.save()})
-	if err != nil || len(saved) > maxSaved {
+	saved := &pb.SavedCell{Name: c.cfg.Name, Scope: h.scope.Save(), Cutoffs: h.tails.save()}
+	over := func() bool { return proto.Size(saved) > usualSaved }
+	for s := saved.Scope; len(s.Signals) > 0 && over(); {
+		s.Signals = s.Signals[:len(s.Signals)/2]
+	}
+	for len(saved.Cutoffs) > 0 && over() {
+		saved.Cutoffs = saved.Cutoffs[:len(saved.Cutoffs)/2]
+	}
+	if over() {
+		for _, cut := range saved.Scope.Cuts {
+			cut.Evidence = ""
+		}
+	}
+	encoded, _ := proto.Marshal(saved) // Its names came in messages, so they are UTF-8.
+	return encoded
+}
+
+// Memory is what a cell that has closed knew of harm. Its clients cannot keep that if they have all restarted.
+type Memory struct{ harms []*harm }
+
+// Bequeath returns nil unless the cell holds some plan back. The cell must have no clients, and get no more.
+func (c *Cell) Bequeath() *Memory {
+	held := slices.DeleteFunc(c.harms, func(h *harm) bool { return len(h.terms.GetCuts()) == 0 })
+	if c.harms = nil; len(held) == 0 {
 		return nil
 	}
-	return saved
+	return &Memory{held}
 }
+
+// Recall gives a new cell the memory of the last one of its name.
+func (c *Cell) Recall(m *Memory) { c.harms = m.harms }
 
 // takeOver adopts the first such state that is of this cell. A client that has come from another has that one's.
 func (c *Cell) takeOver(h *harm, encoded []byte) {

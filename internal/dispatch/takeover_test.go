@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -73,5 +74,25 @@ func TestTermsThatTellOfALastingCutAlsoSaveIt(t *testing.T) {
 	var saved pb.SavedCell
 	if first < 0 || proto.Unmarshal(r.told[first].Terms.Saved, &saved) != nil || len(saved.Scope.GetCuts()) != 1 {
 		t.Errorf("message %d saved %v", first, &saved)
+	}
+}
+
+func TestEveryCutIsHandedOverHoweverLargeTheState(t *testing.T) {
+	for _, plans := range []int{1, choose.MaxPlans} {
+		large := &pb.SavedScope{}
+		for i := range meter.MaxEndpoints {
+			endpoint := fmt.Sprintf("%0*d", meter.MaxName, i)
+			large.Signals = append(large.Signals, &pb.SavedSignal{Endpoint: endpoint, Count: 100, Mean: -3, Variance: 1, Seconds: 1})
+			for p := range plans {
+				large.Cuts = append(large.Cuts, &pb.SavedCut{
+					Plan: fmt.Sprintf("%0*d", meter.MaxName, p), Endpoint: endpoint, Evidence: endpoint, Limit: 1, Harmful: 4, Whole: 8, Strikes: 1, RestS: 20,
+				})
+			}
+		}
+		r, former, next := newRig(t), &harm{scope: governor.NewCell(harmLag)}, &harm{}
+		former.scope.Restore(large)
+		if r.hearBaselines(next, &pb.ClientReport{Saved: r.save(former)}); len(next.scope.Cuts()) != len(large.Cuts) {
+			t.Errorf("%d of %d cuts were handed over", len(next.scope.Cuts()), len(large.Cuts))
+		}
 	}
 }

@@ -23,7 +23,7 @@ import (
 func (s snapshot) bequest() *ebbv1.Bequest {
 	return &ebbv1.Bequest{
 		Controls: s.state.GetControls(), Config: s.config, Key: s.state.GetKey(),
-		Withdrawals: s.saved.GetWithdrawals(), Costs: policy.Costs(s.saved, s.origin()), Belongings: services.Bequeath(s.saved),
+		Withdrawals: policy.BelongingsIn(s.saved).Withdrawals, Costs: policy.Costs(s.saved, s.origin()), Belongings: services.Bequeath(s.saved),
 	}
 }
 

@@ -29,6 +29,7 @@ func TestAStopAfterARestartCountsAGateThatOnlyThePredecessorKnew(t *testing.T) {
 }
 
 func TestAGateWorksOnlyWhileASuccessorWouldCountIt(t *testing.T) {
+	const forgotten = 25 * time.Hour
 	now := mono.Time(time.Hour)
 	l := New(now, Office{Epoch: 1, Settings: Settings{Config: &config.Config{Pools: []config.Pool{{Name: "model"}}}, Limit: 1}})
 	expect := func(when string, works bool) {
@@ -46,7 +47,7 @@ func TestAGateWorksOnlyWhileASuccessorWouldCountIt(t *testing.T) {
 	l.Saved(now, save)
 	expect("once it is stored", true)
 
-	now = now.Add(time.Minute)
+	now = now.Add(forgotten)
 	l.Think(now)
 	l.Confirm(now)
 	l.Saved(now, l.TakeSave())
@@ -54,7 +55,7 @@ func TestAGateWorksOnlyWhileASuccessorWouldCountIt(t *testing.T) {
 	l.Saved(now, l.TakeSave())
 	expect("once it is stored again", true)
 
-	now = now.Add(time.Minute)
+	now = now.Add(forgotten)
 	l.Think(now)
 	l.Confirm(now)
 	l.TakeSave()

@@ -108,5 +108,5 @@ func (m *Market) crowding(plan int) (most float64) {
 
 // Yields reports whether a plan's toll is there to leave room for live plans.
 func (m *Market) Yields(plan int) bool {
-	return m.crowding(plan) > m.Attempts()[plan]/m.limits.Attempts[plan]
+	return m.crowding(plan) > m.boundAttempts(plan)/m.limits.Attempts[plan]
 }

@@ -173,6 +173,7 @@ func (m *Market) demand() (sum demand) {
 			sum.asked[p] += d.asked[p]
 			sum.gain[p] += d.gain[p]
 			sum.attempts[p] += d.attempts[p]
+			sum.standby[p] += d.standby[p]
 		}
 	}
 	return sum
@@ -180,6 +181,12 @@ func (m *Market) demand() (sum demand) {
 
 // Attempts is how many requests a second attempt each plan.
 func (m *Market) Attempts() [choose.MaxPlans]float64 { return m.demand().attempts }
+
+// boundAttempts is what a plan's limit on attempts applies to.
+func (m *Market) boundAttempts(plan int) float64 {
+	d := m.demand()
+	return d.attempts[plan] + only(m.limits.Strict, d.standby)[plan]
+}
 
 func (m *Market) capLoad(units *[choose.MaxPlans]float64, k int) (load float64) {
 	for p := range m.terms.Plans {

@@ -80,7 +80,7 @@ func (m *Market) fleetConstraints() (constraints []constraint) {
 			m.tolls[i] = 0
 			continue
 		}
-		load := func() float64 { return max(m.Attempts()[i]/most, m.crowding(i)) }
+		load := func() float64 { return max(m.boundAttempts(i)/most, m.crowding(i)) }
 		constraints = append(constraints, constraint{&m.tolls[i], load, 1, m.scale(1)})
 	}
 	for i, most := range m.limits.Coverage {

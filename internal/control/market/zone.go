@@ -31,6 +31,8 @@ type Limits struct {
 	Caps []float64 // per second
 	// Attempts is the most of each plan in a second, and may be infinite.
 	Attempts []float64
+	// Strict is the set of plans whose Attempts must hold even if every booking fails, and its request turns to them.
+	Strict uint16
 	// Coverage is the most of each segment's requests that may attempt a plan.
 	Coverage []float64
 	// Overruns is how much more of its pools each plan takes than its costs say, as a share of those.
@@ -84,6 +86,7 @@ type demand struct {
 	units          [choose.MaxPlans]float64 // the size that gates are asked to run
 	asked          [choose.MaxPlans]float64 // and to book, which is what a shard's price holds down
 	gain, attempts [choose.MaxPlans]float64
+	standby        [choose.MaxPlans]float64 // the further attempts that there would be if every booking failed
 }
 
 // enter replaces the zones, which keep their quotes.
@@ -159,6 +162,7 @@ func (z *zone) demand(stride int) (d demand) {
 		if second, booked := z.compiled.Booked(p, &b.Bid, charged, terms.Bar); booked {
 			if load = rate * served; second >= 0 {
 				wins[second] += rate - load
+				d.standby[second] += load * attempted[second]
 				z.add(&d, b, second, (rate-load)*attempted[second])
 			}
 		}

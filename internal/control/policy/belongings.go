@@ -32,7 +32,26 @@ func BelongingsIn(s *pb.PolicyState) *pb.Belongings {
 	if s.GetFormat() != stateFormat {
 		return &pb.Belongings{Withdrawals: s.GetWithdrawals()}
 	}
-	return &pb.Belongings{Plans: s.Plans, Withdrawals: s.Withdrawals, Governor: s.Governor, Pools: s.Pools, Features: s.Terms.GetFeatures()}
+	return &pb.Belongings{Plans: s.Plans, Withdrawals: withdrawalsIn(s), Governor: s.Governor, Pools: s.Pools, Features: s.Terms.GetFeatures()}
+}
+
+// withdrawalsIn adds those that only the terms tell of, as in a save of 0.2, or one that had no room for all.
+func withdrawalsIn(s *pb.PolicyState) []*pb.SavedWithdrawal {
+	if s.ListsWithdrawals {
+		return s.Withdrawals
+	}
+	all, listed := slices.Clip(s.Withdrawals), map[valueKey]bool{}
+	for _, w := range all {
+		listed[keyOf(w)] = true
+	}
+	for _, segment := range s.Terms.GetSegments() {
+		for i, p := range s.Terms.Plans[:min(len(s.Terms.Plans), len(segment.Plans))] {
+			if w := (&pb.SavedWithdrawal{Segment: segment.Name, Plan: p.Name, Version: p.Version}); segment.Plans[i].Ceiling == 0 && !listed[keyOf(w)] {
+				all = append(all, w)
+			}
+		}
+	}
+	return all
 }
 
 // WithBelongings returns a copy of a state, which may be nil, that holds these in place of its own.

@@ -262,6 +262,9 @@ func (b *Brain) learn(now mono.Time, elapsed time.Duration) {
 			b.learnStore(now, elapsed, p, r)
 		}
 	}
+	for _, p := range b.pools {
+		p.learnQueued()
+	}
 	for _, p := range b.plans {
 		p.learnRuns(r.GetClients(), b.traffic.clients)
 	}

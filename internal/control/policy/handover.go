@@ -1,7 +1,6 @@
 package policy
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -106,9 +105,6 @@ func (b *Brain) restore(now mono.Time, s *pb.PolicyState) {
 		}
 		for i, p := range s.Terms.Plans[:min(len(s.Terms.Plans), len(segment.Plans))] {
 			b.values.restore(segment.Name, p, market.Unscaled(p, segment.Plans[i]))
-			if w := (&pb.SavedWithdrawal{Segment: segment.Name, Plan: p.Name, Version: p.Version}); !s.ListsWithdrawals && segment.Plans[i].Ceiling == 0 {
-				b.values.withdrawn[keyOf(w)] = cmp.Or(b.values.withdrawn[keyOf(w)], w)
-			}
 		}
 	}
 }

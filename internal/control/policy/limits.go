@@ -8,6 +8,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/base/spelling"
 	"github.com/lanternfeed/ebb/internal/control/cells"
+	"github.com/lanternfeed/ebb/internal/control/meter"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -64,6 +65,18 @@ func (b *Brain) zoneCause(zone string) cause {
 	return cause{"limit", zone, fmt.Sprintf("An operator has limited extra work in this zone to %.3g%% of spare capacity. `ebb limit 100%% --zone %%s` lifts that.", 100*b.limitIn(zone))}
 }
 
+// learnQueued compares a store's usual reads with its slowest, which met full windows. If the windows were always full, all would
+// be so slow. So a limit, which keeps reads quick, would otherwise be a share of more turns than the store could ever give.
+func (p *pool) learnQueued() {
+	var reads meter.Sketch
+	for _, step := range p.store.reads {
+		reads.MergeProto(step)
+	}
+	if reads.Count() > 0 {
+		p.queued = 1 - ratio(reads.Quantile(0.5).Seconds(), reads.Quantile(0.99).Seconds())
+	}
+}
+
 // limitedTo is the most attempts a second that keep a plan within the operator's limit on it, in each of its pools.
 func (b *Brain) limitedTo(p *plan) float64 {
 	most := math.Inf(1)
@@ -79,7 +92,7 @@ func (b *Brain) limitedTo(p *plan) float64 {
 		var spareMs, costMs float64
 		for _, on := range b.pools {
 			if on.Name == stage.Pool || on.Name == stage.Or {
-				spareMs += on.cores * on.spare(&on.resource) * 1e3
+				spareMs += on.cores * on.spare(&on.resource) * (1 - on.queued) * 1e3
 			}
 		}
 		for j, other := range p.Stages {

@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"math"
 	"slices"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
@@ -56,7 +57,9 @@ func (b *Brain) clear(now mono.Time, whole []float64, limits market.Limits) {
 		limits.Caps[k] *= orWhole(b.portion.Of, Shared{Cap: c.Name})
 	}
 	for i, p := range b.plans {
-		limits.Attempts[i] = min(limits.Attempts[i], b.limitedTo(p))
+		if most := b.limitedTo(p); !math.IsInf(most, 1) {
+			limits.Attempts[i], limits.Strict = min(limits.Attempts[i], most), limits.Strict|1<<i
+		}
 		if len(b.portion.Of) > 0 || b.limited() { // Otherwise it takes nothing that is another's, and dispatchers sort it out.
 			limits.Overruns[i] = p.overrun()
 		}

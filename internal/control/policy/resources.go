@@ -70,6 +70,8 @@ type pool struct {
 	surplusShare float64
 
 	store storeState
+	// queued is the part of a store's windows that is room to wait, and not to be served.
+	queued float64
 	// elapsed is the time that the recent use of a pool with no gates was gathered in.
 	elapsed float64
 
@@ -210,14 +212,14 @@ func (p *pool) booking(limit float64) float64 {
 	booking := p.share * overbookReserved
 	switch {
 	case p.Store: // Its share and the limit also shorten how long a read may take.
-		return overbookStore * min(p.share, limit)
+		booking = p.share * overbookStore
 	case p.Opportunistic:
 		booking = p.share * overbookOpportunistic
 	case p.Sharded:
 		booking = p.share * overbookSharded
 	}
 	if limit < 1 {
-		return min(booking, limit)
+		return min(booking, limit*(1-p.queued))
 	}
 	return booking
 }

@@ -35,6 +35,7 @@ type cell struct {
 func (d *Desk) newCell(name string) *cell {
 	c := &cell{desk: d, name: name, due: dispatch.Never}
 	c.core = dispatch.New(dispatch.Config{Name: name, NoDetection: d.cfg.NoDetection, Zone: d.cfg.Zone, Held: &d.held, Quota: d.cfg.Quota}, c)
+	d.recall(c)
 	c.timer = time.AfterFunc(time.Hour, func() {
 		c.step(func(now mono.Time) {
 			c.due = dispatch.Never

@@ -28,6 +28,8 @@ const (
 	briefEvery = 20 * time.Millisecond
 	// linger is how long a cell with no clients keeps its gates' connections.
 	linger = 5 * time.Second
+	// The cuts of up to maxRemembered closed cells are kept for rememberFor, which outlasts the longest rest.
+	maxRemembered, rememberFor = 1024, 10 * time.Minute
 )
 
 // Briefing is what the relay knows of a cell.
@@ -68,6 +70,7 @@ type Desk struct {
 
 	mu      sync.Mutex // taken before any cell's
 	cells   map[string]*cell
+	closed  []closedCell // oldest first
 	clients int
 }
 
@@ -183,6 +186,7 @@ func (d *Desk) retire(c *cell) bool {
 	unused := c.clients == 0 && mono.Now().Sub(c.left) > linger && !c.awaitsPlans()
 	if unused {
 		delete(d.cells, c.name)
+		d.remember(c)
 	}
 	return unused
 }

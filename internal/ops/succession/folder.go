@@ -45,7 +45,7 @@ func (i Import) FromFolder(ctx context.Context, dir string) (Result, error) {
 		return result, err
 	}
 	var bequest *pb.Bequest
-	if hasController {
+	if result.NoLedger = !hasLedger; hasController {
 		bequest, err = controller.SalvageFolder(ctx, controllers, i.Into.ID)
 	}
 	if hasLedger {

@@ -102,9 +102,11 @@ type Result struct {
 	// Pruned counts the rows that were left out, since one of the two ledgers has pruned their time.
 	Pruned uint64 `json:"pruned"`
 	// Estimates and Config say whether the target now has the source's. KeptConfig says that it has another.
-	Estimates   bool    `json:"estimates"`
-	Config      bool    `json:"config"`
-	KeptConfig  bool    `json:"kept_config"`
+	Estimates  bool `json:"estimates"`
+	Config     bool `json:"config"`
+	KeptConfig bool `json:"kept_config"`
+	// NoLedger says that the source was a folder with a controller alone, and so had no estimates to bring.
+	NoLedger    bool    `json:"no_ledger"`
 	Withdrawals int     `json:"withdrawals"`
 	Stopped     bool    `json:"stopped"`
 	Limit       float64 `json:"limit"`
@@ -138,6 +140,13 @@ func (i Import) takesConfig(source, target []byte) (bool, error) {
 		return false, errors.Join(errors.New("this version would not read the source's configuration as it was meant: apply a corrected copy here, and add --config=keep"), err)
 	}
 	return true, nil
+}
+
+// hasNoUsers reports whether the target has recorded no user of its own, and so may hash users as the source did. The ledger's
+// word on that is missing if it comes from another folder. It is out of date if an earlier try has brought the estimates already.
+func hasNoUsers(target *pb.Bequest, result *Result) bool {
+	hasRun := slices.ContainsFunc(target.GetCosts(), func(c *pb.PlanCost) bool { return c.GetCpuSeconds() > 0 || c.GetEnhancedReplies() > 0 })
+	return result.Estimates || !hasRun && (result.NoLedger || len(target.GetConfig()) == 0)
 }
 
 // inherit gives the target what the source's controllers held. Whatever holds work back goes before the configuration that starts it.
@@ -175,7 +184,7 @@ func (i Import) inherit(ctx context.Context, source *pb.Bequest, result *Result)
 		}
 	}
 	var userKey []byte
-	if result.Estimates { // The target has recorded no user of its own.
+	if hasNoUsers(target, result) {
 		userKey = source.GetKey()
 	}
 	if result.Withdrawals = len(source.GetWithdrawals()); err == nil {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -130,4 +131,19 @@ func TestASourceWhoseControllerNamesNoLedgerIsLeftAsItWas(t *testing.T) {
 		t.Error("it was imported without its records")
 	}
 	must(from.inService(t.Context()))
+}
+
+func TestUsersKeepTheirHashesIfEachRoleHadItsOwnFolder(t *testing.T) {
+	t.Parallel()
+	ctx, from, to, apart := t.Context(), start(t, t.TempDir()), start(t, t.TempDir()), t.TempDir()
+	must(to.admin.Apply(ctx, admin.Author{}, []byte(testConfig)))
+	issued := from.token(ctx)
+	from.record(ctx, issued)
+	must(0, errors.Join(from.server.Close(), os.Rename(filepath.Join(from.dir, "ledger"), filepath.Join(apart, "ledger"))))
+	for _, dir := range []string{apart, from.dir} {
+		must(Import{Into: to.Cluster, Timeout: time.Minute}.FromFolder(ctx, dir))
+	}
+	if got, want := must(token.Parse(to.token(ctx))).User, must(token.Parse(issued)).User; got != want {
+		t.Errorf("the user %x has become %x", want, got)
+	}
 }

@@ -19,6 +19,8 @@ type estimators struct {
 	unknown, zero *uplift.Estimator
 	named         []*followed
 	byPlan        map[string][]*followed
+	// shelved are no longer followed, the latest first. A configuration may have dropped them by mistake, or be about to be replaced.
+	shelved []*followed
 }
 
 func newEstimators() estimators {
@@ -71,11 +73,11 @@ func (e *estimators) encode() ([]byte, error) {
 	unknown, err1 := e.unknown.MarshalBinary()
 	zero, err2 := e.zero.MarshalBinary()
 	saved := slices.Concat(be.AppendUint64(nil, uint64(len(unknown))), unknown, zero)
-	if len(e.named) == 0 {
+	if len(e.named)+len(e.shelved) == 0 {
 		return saved, errors.Join(err1, err2)
 	}
 	var named bytes.Buffer
-	err := gob.NewEncoder(&named).Encode(e.named)
+	err := gob.NewEncoder(&named).Encode(slices.Concat(e.named, e.shelved))
 	return append(be.AppendUint64(append(saved, named.Bytes()...), uint64(named.Len())), namedMark...), errors.Join(err1, err2, err)
 }
 
@@ -91,7 +93,8 @@ func (e *estimators) decode(data []byte) error {
 		if err := gob.NewDecoder(bytes.NewReader(rest[len(data):end])).Decode(&named); err != nil {
 			return err
 		}
-		e.follow(named)
+		e.named, e.shelved = nil, named
+		e.follow(slices.DeleteFunc(slices.Clone(named), isShelved))
 	}
 	if len(data) < 8 || be.Uint64(data) > uint64(len(data)-8) {
 		return errShort

@@ -76,11 +76,12 @@ func toFollow(uses *ebbv1.OutcomeUses) (all []*followed) {
 	return all
 }
 
-// follow keeps what has been learned of the outcomes that are still wanted.
+// follow keeps what has been learned of the outcomes that are still wanted, and shelves the others.
 func (e *estimators) follow(wanted []*followed) {
+	known, room := slices.Concat(e.named, e.shelved), max(len(e.named)+len(e.shelved)-len(wanted), leastShelved)
 	e.byPlan = map[string][]*followed{}
 	for _, f := range wanted {
-		if was := findFollowed(e.named, f.Outcome); was != nil {
+		if was := findFollowed(known, f.Outcome); was != nil {
 			f.Estimator = was.Estimator
 		} else if f.Estimator == nil {
 			f.Estimator = uplift.New(f.Outcome.MissingIsZero)
@@ -89,8 +90,17 @@ func (e *estimators) follow(wanted []*followed) {
 			e.byPlan[plan] = append(e.byPlan[plan], f)
 		}
 	}
-	e.named = wanted
+	known = slices.DeleteFunc(known, func(f *followed) bool { return findFollowed(wanted, f.Outcome) != nil })
+	e.named, e.shelved = wanted, nil
+	for _, f := range known[:min(len(known), room)] {
+		e.shelved = append(e.shelved, &followed{Outcome: f.Outcome, Estimator: f.Estimator})
+	}
 }
+
+// Past leastShelved, estimators are shelved only as far as that takes no more memory than before.
+const leastShelved = 8
+
+func isShelved(f *followed) bool { return len(f.Plans) == 0 }
 
 func (m *machine) follows(uses *ebbv1.OutcomeUses) bool {
 	wanted := toFollow(uses)

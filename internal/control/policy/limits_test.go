@@ -1,0 +1,53 @@
+package policy
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/control/meter"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+func TestAPlansLimitHoldsWhenEveryRequestTurnsToItAsASecondChoice(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, `
+pools: {redis: {kind: store}, spot: {kind: opportunistic}}
+plans: {wide: {uses: {redis: 1ms}, mode: live}, big: {uses: {spot: 10ms}, mode: live}}`)
+	w.rate, w.hints = 400, map[string]map[string]float64{"rich": {"big": 1, "wide": 50}, "poor": {"big": 1, "wide": 50}}
+	w.brain.SetLimits(w.now, Limits{Plans: map[string]float64{"big": 0.1}})
+	w.runStore(10*time.Second, 100, time.Millisecond)
+	const requests, allowed = 2000, 50
+	var turn float64
+	for range requests {
+		if math.Exp(0.6*w.random.NormFloat64()) > named(w.out.Terms.Plans, "big").Toll*math.Exp(0.4*w.random.NormFloat64()) {
+			turn += w.rate / requests
+		}
+	}
+	w.within("the requests a second that could pay the toll", turn, allowed/2, allowed*1.2)
+}
+
+func TestALimitOnAStoreIsAShareOfWhatFullWindowsWouldServe(t *testing.T) {
+	for name, limits := range map[string]Limits{"plan": {Plans: map[string]float64{"wide": 0.5}}, "zone": {Zones: map[string]float64{"": 0.5}}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const workers = 4 // Twice as many turns fit the window, and then take twice as long.
+			var reads meter.Sketch
+			for i := range 10 {
+				reads.Add(time.Duration(1+i/9) * 10 * time.Millisecond)
+			}
+			w := newWorld(t, onAStore)
+			w.brain.SetLimits(w.now, limits)
+			var used float64
+			for i := range 40 {
+				w.brain.Report(w.now, &pb.Report{Stores: []*pb.StoreReport{{
+					Name: "redis", WindowSeconds: step.Seconds(), LimitSeconds: 2 * workers * step.Seconds(), Reads: reads.Proto(),
+				}}})
+				if ms := w.run(step)["redis"]; i >= 30 {
+					used += ms / 1e3 / workers / 10
+				}
+			}
+			w.within("the plan's share of the store", used, 0.4, 0.57)
+		})
+	}
+}
