@@ -113,6 +113,8 @@ const (
 	// Its use rests on useMemory and useAttempts in the same way. That is longer, since gates and clients report at different times.
 	useMemory   = 2 * time.Second
 	useAttempts = 20
+	// Nothing counts for longer than this, or one hung call would keep a limited plan from ever being measured again.
+	longestUseMemory = time.Minute
 	// A stage that has been refused or priced out, and has not run, for costTrusted sees its cost fade, with the memory costDoubt, to the
 	// declared one. It fades further while attempts are as tight as refusedTightness, where dispatchers begin to refuse.
 	costTrusted, costDoubt = 3 * time.Second, 1500 * time.Millisecond

@@ -21,7 +21,7 @@ type use struct {
 // learnUse takes a step's reports.
 func (p *plan) learnUse(elapsed time.Duration, r *pb.Report) {
 	u := &p.use
-	keep := min(max(fade(elapsed, useMemory), useAttempts/u.attempts), 1)
+	keep := min(max(fade(elapsed, useMemory), useAttempts/u.attempts), fade(elapsed, longestUseMemory))
 	u.attempts, u.size, u.unfinished, u.lost = u.attempts*keep, u.size*keep, u.unfinished*keep, u.lost*keep
 	for j := range u.seconds {
 		u.seconds[j] *= keep
@@ -42,10 +42,11 @@ func (p *plan) learnUse(elapsed time.Duration, r *pb.Report) {
 	}
 }
 
-// attemptMs is a stage's CPU time for each attempt. Until enough have been measured, the rest are taken to be of the given size.
+// attemptMs is a stage's CPU time for each attempt, which is never taken to be under its cost.
+// Until enough have been measured, the rest are taken to be of the given size.
 func (p *plan) attemptMs(stage int, size float64) float64 {
 	attempts := max(p.use.attempts, useAttempts)
-	return (1e3*p.use.seconds[stage] + (attempts-p.use.attempts)*size*p.costMs(stage)) / attempts
+	return (max(1e3*p.use.seconds[stage], p.use.size*p.costMs(stage)) + (attempts-p.use.attempts)*size*p.costMs(stage)) / attempts
 }
 
 // overrun is the time that unfinished attempts have taken beyond their cost, as a share of the cost of all.
