@@ -304,7 +304,7 @@ func TestNoNodeStartsOnARetiredFolder(t *testing.T) {
 	t.Parallel()
 	h := startCluster(t, 1).hosts[0]
 	retire := func() error {
-		return RetireFolder(t.Context(), h.config(new(process)), successor, func(pebble.Reader) error { return nil })
+		return RetireFolder(t.Context(), h.config(new(process)), successor, func(pebble.Reader, [][]byte) error { return nil })
 	}
 	wantError(t, retire(), "another process")
 	kill(h)

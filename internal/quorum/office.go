@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"strings"
 
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -65,13 +64,13 @@ func (r *replica) govern() {
 			progress := r.progress(seat.Id)
 			needed = min(needed, max(progress.Match, progress.PendingSnapshot))
 			if !seat.Voter && r.whole(status) {
-				r.changeRoster(seat.Addr, &pb.QuorumSeat{Addr: seat.Addr, Id: seat.Id, Voter: true})
+				r.changeRoster(seat.Addr, &pb.QuorumSeat{Addr: seat.Addr, Id: seat.Id, Voter: true, Replaces: seat.Replaces})
 			}
 		case status.State != pb.QuorumState_QUORUM_STATE_JOINING || status.Cluster != 0 && status.Cluster != r.cluster:
 		case contradicts(&r.terms, status.Committed):
 			r.office.refused = seat.Addr + " holds writes that the group has lost; empty its folder to let it join"
 		default:
-			r.changeRoster(seat.Addr, &pb.QuorumSeat{Addr: seat.Addr, Id: status.Id})
+			r.changeRoster(seat.Addr, &pb.QuorumSeat{Addr: seat.Addr, Id: status.Id, Replaces: seat.Replaces})
 		}
 	}
 	r.needed.Store(needed)
@@ -147,11 +146,11 @@ func (r *replica) knows(seat *pb.QuorumSeat) bool {
 // replace takes one step toward giving oldAddr's seat to newAddr, and says whether that is done.
 func (r *replica) replace(oldAddr, newAddr string) (done bool, err error) {
 	old, taken := seatAt(r.roster, oldAddr), seatAt(r.roster, newAddr) != nil
-	change := reseat(r.roster, oldAddr, &pb.QuorumSeat{Addr: newAddr})
+	change := reseat(r.roster, oldAddr, &pb.QuorumSeat{Addr: newAddr, Replaces: oldAddr})
 	after := &pb.QuorumRoster{Seats: change.Seats}
 	answers := func(seat *pb.QuorumSeat) bool { return r.active(seat) || seat.Voter && takesPart(r.heard[seat.Addr]) }
 	switch {
-	case old == nil && taken && slices.Contains(r.roster.Former, oldAddr):
+	case old == nil && taken && seatAt(r.roster, newAddr).Replaces == oldAddr:
 		return mostVoters(r.roster, r.knows), nil
 	case old == nil:
 		return false, fmt.Errorf("%w: no member is at %s; the members are %v", errRefused, oldAddr, addrsOf(r.roster))

@@ -101,3 +101,10 @@ func TestAChangeForAGroupWithNoLeaderDoesNotReachAStranger(t *testing.T) {
 		t.Errorf("it tries %v, and the stranger is %v", tried, other.peers)
 	}
 }
+
+func TestAFormerMemberIsNotSaidToBeReplacedByAnother(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.replace(c.hosts[0].addr, "127.0.0.1:1")
+	wantError(t, c.admin().Replace(c.ctx(), c.hosts[0].addr, c.hosts[1].addr), "no member is at "+c.hosts[0].addr)
+}

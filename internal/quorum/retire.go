@@ -6,11 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/lanternfeed/ebb/internal/quorum/raftlog"
+	"github.com/lanternfeed/ebb/internal/quorum/store"
 	"github.com/lanternfeed/ebb/internal/wire/identity"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -55,9 +58,10 @@ func (f *folder) fenceIfRetiring(entries []*raftpb.Entry) error {
 }
 
 // RetireFolder marks a stopped node's folder so that no version starts on it again, and then calls read with all that
-// its log holds. The database may be damaged. It uses Group, Dir, FS, StateMachine, Tune and Logger, and is safe to repeat.
+// its log holds. The database may be damaged. If damage keeps the folder from loading, read also gets the proposals
+// that the database may lack, and the damage is returned. It uses Group, Dir, FS, StateMachine, Tune and Logger, and is safe to repeat.
 // The error wraps fs.ErrNotExist if there is no such folder.
-func RetireFolder(ctx context.Context, cfg Config, successor identity.ID, read func(pebble.Reader) error) (err error) {
+func RetireFolder(ctx context.Context, cfg Config, successor identity.ID, read func(db pebble.Reader, unapplied [][]byte) error) (err error) {
 	cfg.FS, cfg.Logger = cmp.Or(cfg.FS, vfs.Default), cmp.Or(cfg.Logger, slog.Default())
 	if _, err := cfg.FS.Stat(cfg.path(identityFile)); err != nil {
 		return err
@@ -67,21 +71,50 @@ func RetireFolder(ctx context.Context, cfg Config, successor identity.ID, read f
 	if err := lock.claim(true); err != nil {
 		return err
 	}
+	closeFolder := sync.OnceFunc(f.close)
 	defer func() {
-		f.close()
+		closeFolder()
 		err = errors.Join(err, lock.release())
 	}()
+	mark := func() error {
+		return f.setIdentity(func(i *pb.QuorumIdentity) { i.Format, i.Successor = retiredFormat, successor.String() })
+	}
+	damage := f.openToRetire(mark)
+	if damage == nil {
+		return f.store.ViewDamaged(ctx, func(db pebble.Reader) error { return read(db, nil) })
+	}
+	if !errors.Is(damage, store.ErrDamaged) && !errors.Is(damage, raftlog.ErrCorrupt) || f.loadIdentity() != nil {
+		return damage
+	}
+	closeFolder()
+	return errors.Join(store.ViewWreck(cfg.storeConfig(nil), func(db pebble.Reader, applied uint64) error {
+		if err := mark(); err != nil {
+			return err
+		}
+		entries, unread := raftlog.Salvage(cfg.FS, cfg.path(logDir), applied)
+		return errors.Join(read(db, proposalsIn(entries)), unread)
+	}), damage)
+}
+
+// openToRetire marks the folder before it applies entries that may not have been committed.
+func (f *folder) openToRetire(mark func() error) error {
 	if err := f.openLog(); err != nil {
 		return err
 	}
-	if err := f.openStore(func(err error) { cfg.Logger.Warn("the folder's database has failed", "error", err) }); err != nil {
+	if err := f.openStore(func(err error) { f.cfg.Logger.Warn("the folder's database has failed", "error", err) }); err != nil {
 		return err
 	}
-	if err := f.setIdentity(func(i *pb.QuorumIdentity) { i.Format, i.Successor = retiredFormat, successor.String() }); err != nil {
+	if err := mark(); err != nil {
 		return err
 	}
-	if err := f.replay(f.log.Last().Index); err != nil {
-		return err
+	return f.replay(f.log.Last().Index)
+}
+
+func proposalsIn(entries []*pb.QuorumEntry) (proposals [][]byte) {
+	for _, entry := range entries {
+		if raftpb.EntryType(entry.Type) == raftpb.EntryNormal && len(entry.Data) >= idSize {
+			proposals = append(proposals, entry.Data[idSize:])
+		}
 	}
-	return f.store.ViewDamaged(ctx, read)
+	return proposals
 }

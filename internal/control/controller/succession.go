@@ -37,7 +37,7 @@ func (s snapshot) origin() uint64 {
 func SalvageFolder(ctx context.Context, cfg quorum.Config, successor identity.ID) (*ebbv1.Bequest, error) {
 	var held store
 	cfg.Group, cfg.StateMachine = identity.Controller, &held
-	if err := quorum.RetireFolder(ctx, cfg, successor, func(pebble.Reader) error { return nil }); err != nil {
+	if err := quorum.RetireFolder(ctx, cfg, successor, func(pebble.Reader, [][]byte) error { return nil }); err != nil {
 		return nil, err
 	}
 	return held.snapshot().bequest(), nil

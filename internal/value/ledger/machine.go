@@ -44,7 +44,7 @@ func (c command) with(number uint64, body []byte) []byte {
 }
 
 // maxKeys is how many signing keys are honored. A new one appears when the controller group is made anew, and with each import.
-const maxKeys = 16
+const maxKeys = 1024
 
 // machine is the replicated state machine: it applies proposals to a store, and publishes what
 // the node's other goroutines read.
@@ -175,6 +175,10 @@ func (m *machine) publishKeys() {
 		signers = append(signers, token.NewSigner(key))
 	}
 	m.signers.Store(&signers)
+}
+
+func (m *machine) hasKey(key []byte) bool {
+	return slices.ContainsFunc(*m.signers.Load(), func(s *token.Signer) bool { return s.HasKey(key) })
 }
 
 func (m *machine) estimator(missingIsZero bool) *uplift.Estimator {

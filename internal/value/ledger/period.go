@@ -31,8 +31,20 @@ func countBack(spans []busySpan, now, period int64) int64 {
 	return before
 }
 
-// busySpans reads only the blocks that are long enough to hide a gap.
 func (n *Node) busySpans(ctx context.Context) (spans []busySpan, err error) {
+	if err := n.group.CatchUp(ctx); err != nil {
+		return nil, err
+	}
+	err = n.group.View(ctx, func(_ context.Context, db pebble.Reader) error {
+		spans, err = spansOf(ctx, db, n.cfg.layout)
+		return err
+	})
+	return spans, err
+}
+
+// spansOf reads only the blocks that took over a day to fill. Of one that is long because of late
+// outcomes it takes just the two ends, which can only keep more than was asked.
+func spansOf(ctx context.Context, db pebble.Reader, l layout) (spans []busySpan, err error) {
 	addRows := func(b *block.Block) {
 		days := map[int64]int{} // Places in spans.
 		for i := range b.Rows {
@@ -44,26 +56,34 @@ func (n *Node) busySpans(ctx context.Context) (spans []busySpan, err error) {
 			}
 		}
 	}
-	if err := n.group.CatchUp(ctx); err != nil {
+	store, err := loadRows(db, l)
+	if err != nil {
 		return nil, err
 	}
-	err = n.group.View(ctx, func(_ context.Context, db pebble.Reader) error {
-		store, err := loadStore(db, n.cfg.layout)
-		if err != nil {
-			return err
-		}
-		addRows(&store.open)
-		var rows block.Block
-		return tableSummaries.each(db, tableSummaries.key(), func(key, value []byte) error {
-			var sum summary
-			if err := decode(&sum)(value); err != nil || sum.Newest-sum.Oldest <= longestGap {
-				spans = append(spans, busySpan{sum.Oldest, sum.Newest})
-				return err
-			}
-			err := get(db, tableBlocks.key(be.Uint64(key[1:])), rows.Decode)
+	addRows(&store.open)
+	err = eachHead(db, tableKeptHeads, func(h tallyHead) {
+		spans = append(spans, busySpan{h.Hour * hourSeconds, (h.Hour+1)*hourSeconds - 1})
+	})
+	if err != nil {
+		return nil, err
+	}
+	var rows block.Block
+	var reached int64
+	err = tableSummaries.each(db, tableSummaries.key(), func(key, value []byte) error {
+		var sum summary
+		err := cmp.Or(ctx.Err(), decode(&sum)(value))
+		switch {
+		case err != nil:
+		case sum.Newest-sum.Oldest <= longestGap:
+			spans = append(spans, busySpan{sum.Oldest, sum.Newest})
+		case max(sum.Newest-reached, reached-sum.Newest) <= longestGap:
+			spans = append(spans, busySpan{sum.Oldest, sum.Oldest}, busySpan{sum.Newest, sum.Newest})
+		default:
+			err = get(db, tableBlocks.key(be.Uint64(key[1:])), rows.Decode)
 			addRows(&rows)
-			return err
-		})
+		}
+		reached = sum.Newest
+		return err
 	})
 	return spans, err
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -26,49 +25,44 @@ var ErrPartlySalvaged = errors.New("some records cannot be read, and all others 
 func SalvageFolder(ctx context.Context, cfg Config, successor identity.ID, to *ledgerclient.Client) (done *ebbv1.RestoreResponse, err error) {
 	cfg.layout = cmp.Or(cfg.layout, standardLayout)
 	cfg.Quorum.Group, cfg.Quorum.StateMachine = identity.Ledger, newMachine(cfg.layout)
-	err = quorum.RetireFolder(ctx, cfg.Quorum, successor, func(db pebble.Reader) (err error) {
-		done, err = cfg.salvage(ctx, db, to)
+	err = quorum.RetireFolder(ctx, cfg.Quorum, successor, func(db pebble.Reader, unapplied [][]byte) (err error) {
+		done, err = cfg.salvage(ctx, db, unapplied, to)
 		return err
 	})
 	return done, err
 }
 
-func (c *Config) salvage(ctx context.Context, db pebble.Reader, to *ledgerclient.Client) (*ebbv1.RestoreResponse, error) {
-	store, err := loadStore(db, c.layout)
-	if err != nil {
+func (c *Config) salvage(ctx context.Context, db pebble.Reader, unapplied [][]byte, to *ledgerclient.Client) (*ebbv1.RestoreResponse, error) {
+	left := readScraps(db, c.layout)
+	if _, err := to.Keys(ctx, left.store.keys...); err != nil {
 		return nil, err
 	}
-	if _, err := to.Keys(ctx, store.keys...); err != nil {
-		return nil, err
-	}
-	var unread error
 	done, err := to.RestoreParts(ctx, func(give func(*ebbv1.ScanPart, *block.Block) error) error {
-		send := func(part *ebbv1.ScanPart) error { return give(part, new(block.Block)) }
-		if err := send(&ebbv1.ScanPart{Part: &ebbv1.ScanPart_Head{Head: &ebbv1.LedgerInfo{DoomedBefore: store.doomedBefore}}}); err != nil {
+		var unsent error
+		send := func(part *ebbv1.ScanPart) error {
+			unsent = give(part, new(block.Block))
+			return unsent
+		}
+		if err := send(&ebbv1.ScanPart{Part: &ebbv1.ScanPart_Head{Head: &ebbv1.LedgerInfo{DoomedBefore: left.store.doomedBefore}}}); err != nil {
 			return err
 		}
-		var rows block.Block
-		for number := range store.meta.Blocks { // By number, since an iterator would end at the first damage.
-			switch err := get(db, tableBlocks.key(number), rows.Decode); {
-			case errors.Is(err, pebble.ErrNotFound): // It was pruned.
-			case err != nil:
-				unread = fmt.Errorf("%w: block %d: %w", ErrPartlySalvaged, number, err)
-			default:
-				// Notices that are still there are sent too, since their outcomes may be unreadable.
-				if store.thinned > 0 {
-					_ = store.addNotices(db, &rows) // Where the seen set is damaged it adds one anyway, which is at worst a duplicate.
-				}
-				if err := give(new(ebbv1.ScanPart), &rows); err != nil {
-					return err
-				}
+		if err := left.eachBlock(unapplied, func(rows *block.Block) error { return give(new(ebbv1.ScanPart), rows) }); err != nil {
+			return err
+		}
+		var pieces uint64
+		left.note("the kept tallies", eachHead(db, tableKeptHeads, func(h tallyHead) {
+			if unsent == nil {
+				sent, err := sendTally(db, h, send)
+				pieces += sent
+				left.note("a kept tally", err)
 			}
+		}))
+		if unsent != nil {
+			return unsent
 		}
-		if err := give(new(ebbv1.ScanPart), &store.open); err != nil {
-			return err
-		}
-		return (&scanner{db: db, store: store, request: &ebbv1.ScanRequest{KeptTallies: true}, send: send}).sendEnd()
+		return (&scanner{store: left.store, send: send}).sendEstimators(pieces)
 	})
-	return done, cmp.Or(err, unread)
+	return done, cmp.Or(err, left.unread)
 }
 
 func (s service) Keys(ctx context.Context, request *ebbv1.SigningKeys) (*ebbv1.SigningKeys, error) {
@@ -77,6 +71,9 @@ func (s service) Keys(ctx context.Context, request *ebbv1.SigningKeys) (*ebbv1.S
 	}
 	if len(request.Keys) > maxKeys+1 || slices.ContainsFunc(request.Keys, func(key []byte) bool { return len(key) == 0 || len(key) > maxKeyBytes }) {
 		return nil, status.Errorf(codes.InvalidArgument, "give at most %d keys, of 1 to %d bytes", maxKeys+1, maxKeyBytes)
+	}
+	if len(slices.DeleteFunc(slices.Clone(request.Keys), s.machine.hasKey)) > maxKeys-len(*s.machine.signers.Load()) {
+		return nil, status.Errorf(codes.FailedPrecondition, "a ledger holds at most %d signing keys, and these would void the tokens of others", maxKeys)
 	}
 	for _, key := range slices.Backward(request.Keys) {
 		if _, err := s.propose(ctx, commandKey.with(0, key)); err != nil {

@@ -61,7 +61,7 @@ func TestSalvageGoesOnPastADamagedBlock(t *testing.T) {
 	must(0, n.group.CatchUp(patient(t)))
 	for _, damage := range []error{pebble.ErrCorruption, &fs.PathError{Op: "read", Err: syscall.EIO}} {
 		err := n.group.View(patient(t), func(ctx context.Context, db pebble.Reader) error {
-			_, err := n.cfg.salvage(ctx, firstBlockDamaged{db, damage}, group.client)
+			_, err := n.cfg.salvage(ctx, firstBlockDamaged{db, damage}, nil, group.client)
 			return err
 		})
 		if !errors.Is(err, ErrPartlySalvaged) || !errors.Is(err, damage) {

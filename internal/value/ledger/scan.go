@@ -113,14 +113,23 @@ func (s *scanner) standsIn(db pebble.Reader, row *block.Row) (bool, error) {
 	return !answered, err
 }
 
-func (s *scanner) sendEnd() error {
-	saved, err := s.store.estimators.encode()
+func (s *scanner) sendEnd() (err error) {
 	var tallyPieces uint64
-	if err == nil && s.request.KeptTallies {
-		tallyPieces, err = sendKept(s.db, s.send)
+	if s.request.KeptTallies {
+		if tallyPieces, err = sendKept(s.db, s.send); err != nil {
+			return err
+		}
 	}
-	if err != nil {
-		return err
+	return s.sendEstimators(tallyPieces)
+}
+
+// sendEstimators ends the scan. A store that has lost its estimators sends none.
+func (s *scanner) sendEstimators(tallyPieces uint64) (err error) {
+	var saved []byte
+	if s.store.estimators.zero != nil {
+		if saved, err = s.store.estimators.encode(); err != nil {
+			return err
+		}
 	}
 	for offset := 0; offset < len(saved); offset += pieceBytes {
 		piece := &ebbv1.EstimatorsPiece{Offset: uint64(offset), Data: saved[offset:min(offset+pieceBytes, len(saved))]}

@@ -199,14 +199,20 @@ func sendKept(db pebble.Reader, send func(*ebbv1.ScanPart) error) (sent uint64, 
 		return 0, err
 	}
 	for _, h := range heads {
-		t, err := readTally(db, h)
-		for index := uint64(0); err == nil && index < t.pieces(); index, sent = index+1, sent+1 {
-			piece := &ebbv1.TallyPiece{Hour: h.Hour, Index: uint32(index), Data: t.piece(index), Size: t.Size, Checksum: t.Checksum, Facts: t.Facts}
-			err = send(&ebbv1.ScanPart{Part: &ebbv1.ScanPart_Tally{Tally: piece}})
-		}
+		pieces, err := sendTally(db, h, send)
+		sent += pieces
 		if err != nil {
 			return sent, err
 		}
 	}
 	return sent, nil
+}
+
+func sendTally(db pebble.Reader, h tallyHead, send func(*ebbv1.ScanPart) error) (sent uint64, err error) {
+	t, err := readTally(db, h)
+	for index := uint64(0); err == nil && index < t.pieces(); index, sent = index+1, sent+1 {
+		piece := &ebbv1.TallyPiece{Hour: h.Hour, Index: uint32(index), Data: t.piece(index), Size: t.Size, Checksum: t.Checksum, Facts: t.Facts}
+		err = send(&ebbv1.ScanPart{Part: &ebbv1.ScanPart_Tally{Tally: piece}})
+	}
+	return sent, err
 }

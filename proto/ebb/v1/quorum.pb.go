@@ -414,8 +414,10 @@ type QuorumSeat struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Addr  string                 `protobuf:"bytes,1,opt,name=addr,proto3" json:"addr,omitempty"`
 	// Zero while the seat is vacant.
-	Id            uint64 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
-	Voter         bool   `protobuf:"varint,3,opt,name=voter,proto3" json:"voter,omitempty"`
+	Id    uint64 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+	Voter bool   `protobuf:"varint,3,opt,name=voter,proto3" json:"voter,omitempty"`
+	// The address whose seat this one was given, if any. Version 0.4 does not keep it.
+	Replaces      string `protobuf:"bytes,4,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -469,6 +471,13 @@ func (x *QuorumSeat) GetVoter() bool {
 		return x.Voter
 	}
 	return false
+}
+
+func (x *QuorumSeat) GetReplaces() string {
+	if x != nil {
+		return x.Replaces
+	}
+	return ""
 }
 
 type QuorumRoster struct {
@@ -1577,12 +1586,13 @@ const file_ebb_v1_quorum_proto_rawDesc = "" +
 	"\x14QuorumReplaceRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
 	"\bold_addr\x18\x02 \x01(\tR\aoldAddr\x12\x19\n" +
-	"\bnew_addr\x18\x03 \x01(\tR\anewAddr\"F\n" +
+	"\bnew_addr\x18\x03 \x01(\tR\anewAddr\"b\n" +
 	"\n" +
 	"QuorumSeat\x12\x12\n" +
 	"\x04addr\x18\x01 \x01(\tR\x04addr\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x14\n" +
-	"\x05voter\x18\x03 \x01(\bR\x05voter\"\xb5\x01\n" +
+	"\x05voter\x18\x03 \x01(\bR\x05voter\x12\x1a\n" +
+	"\breplaces\x18\x04 \x01(\tR\breplaces\"\xb5\x01\n" +
 	"\fQuorumRoster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12(\n" +
 	"\x05seats\x18\x02 \x03(\v2\x12.ebb.v1.QuorumSeatR\x05seats\x12\x16\n" +
