@@ -157,14 +157,16 @@ func (s *Scope) raise(step Step) {
 		hasTurn := func(other *work) bool {
 			return other != w && other.cause == w.cause && other.state == growing && other.rising() && (!w.mild || max(w.strikes, other.strikes) > 1)
 		}
-		switch {
+		switch seconds := s.covered(w.at, step).Seconds(); {
 		case w.state != free && w.cause != nil && w.cause.unheard: // Nothing would show a relapse.
 		case w.state == growing && !w.rising() && slices.ContainsFunc(s.works, hasTurn):
 			w.wait()
 		case w.state == growing && w.rising() && w.probes == 0 && w.slowsAgain() && (!w.mild || w.clearlySlower()):
 			w.backOff()
+		case w.state == growing && !w.rising() && !w.wanted(seconds) && w.barred(seconds):
+			w.advance(step.Elapsed/(liftBarredAfter/liftAfter), false, 1)
 		default:
-			w.advance(step.Elapsed, w.wanted(s.covered(w.at, step).Seconds()), ratio(w.at.requests.rate(), w.load))
+			w.advance(step.Elapsed, w.wanted(seconds), ratio(w.at.requests.rate(), w.load))
 		}
 	}
 }

@@ -111,6 +111,8 @@ const (
 	clearedRatio = 1.25
 	// A growing plan keeps its turn through turnLasts with too few requests. Its cut ends after liftAfter of that, which outlasts a job that runs each minute.
 	turnLasts, liftAfter = 10 * time.Second, 75 * time.Second
+	// That takes liftBarredAfter if the plan cannot run, or its endpoint has under leastRequests a second.
+	liftBarredAfter, leastRequests = 24 * time.Hour, 0.01
 )
 
 // Responses.

@@ -107,6 +107,13 @@ func (w *work) wanted(seconds float64) bool {
 	return seconds > 0 && float64(w.step.GetAttempts()+w.step.GetThrottled())*lullRatio >= math.Floor(w.limit*seconds)
 }
 
+// barred reports whether next to no request wins the plan, for some other reason than that a burst is over.
+// Its replicas, its front ends or its lease may be gone, or it may be stopped. None of that says that its harm has passed.
+func (w *work) barred(seconds float64) bool {
+	requests := w.at.requests.rate()
+	return seconds == 0 || requests < leastRequests || requests*lullRatio >= w.load && w.winners.rate() < leastShare*w.limit
+}
+
 // cut describes the limit for clients and operators.
 func (w *work) cut() *pb.CutStatus {
 	most := w.most()

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/knownbug"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -32,7 +33,7 @@ func TestAPlansStopCountsGatesThatCannotSayWhatTheyRunAsUnheard(t *testing.T) {
 
 func TestAZonesStopHearsFromTheGatesThatServeItsClientsElsewhere(t *testing.T) {
 	t.Parallel()
-	settled(t, 1, true, func(f *fleet, fail func(string, ...any)) {
+	settled(t, 1, true, func(f *fleet, _ func(string, ...any)) {
 		lender := f.addPeer(&ebbv1.GateRecord{Id: 99, Addr: "a:1", Pool: "ranker", Cores: 1, Zone: "a"})
 		f.run(3*time.Second, nil)
 		lender.frozen = forever
@@ -40,9 +41,6 @@ func TestAZonesStopHearsFromTheGatesThatServeItsClientsElsewhere(t *testing.T) {
 		f.leader.Set(f.settings)
 		f.run(7*time.Second, nil)
 		c := f.leader.Confirmation(f.clock(&f.leader.process), &ebbv1.ConfirmRequest{Zone: "c"})
-		if c.GetConfirmed() && c.GetUnheard() == 0 {
-			t.Skipf("expected to fail: a frozen gate may run the work of a zone that has none, and the confirmation is %v", c)
-		}
-		fail("the limit is gone: make this an ordinary test, and change the documents")
+		knownbug.Shows(t, c.GetConfirmed() && c.GetUnheard() == 0, "a frozen gate may run the work of a zone that has none")
 	})
 }
