@@ -57,7 +57,11 @@ func Do[T any](ctx context.Context, c *Client, in choose.Input, arrived time.Tim
 	}
 
 	var err error
-	res.Value, err = baseline(c.watchReads(ctx, d.Terms, in.Endpoint))
+	if isWatched(&d, &in) {
+		res.Value, err = watched(ctx, c, in.Endpoint, baseline)
+	} else {
+		res.Value, err = baseline(ctx)
+	}
 	if remote != nil && extra != nil {
 		extra.awaitRemote(remote)
 	}

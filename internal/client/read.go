@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -34,8 +33,8 @@ func TimedRead(ctx context.Context, store string, read func() (time.Duration, er
 	s, _ := mark.Work.(*scope)
 	switch {
 	case !isExtra:
-		if note, ok := ctx.Value(readerKey{}).(func(string)); ok {
-			note(store)
+		if w, ok := ctx.Value(readWatchKey{}).(*readWatch); ok {
+			return w.read(store, read)
 		}
 		return untimed()
 	case s == nil:
@@ -106,22 +105,4 @@ func (s *scope) trackRead(ctx context.Context, awaitTurn, untracked, read func()
 		return extra.Trespass(ctx, err, untracked)
 	}
 	return err
-}
-
-// readerKey holds a func(store string), in the contexts of one baseline in watchedOneIn.
-type readerKey struct{}
-
-const watchedOneIn = 16
-
-// watchReads returns baseline's context. A sample of them note the stores that the endpoint reads,
-// so that a store is held to the quickest of its endpoints, even one that offers no plan.
-func (c *Client) watchReads(ctx context.Context, terms *choose.Compiled, endpoint string) context.Context {
-	if !terms.Has(choose.Store) || rand.N(watchedOneIn) != 0 {
-		return ctx
-	}
-	return context.WithValue(ctx, readerKey{}, func(store string) {
-		if name := terms.StoreNamed(store); name != "" {
-			c.meter.Reads(endpoint, name)
-		}
-	})
 }

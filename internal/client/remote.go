@@ -45,8 +45,8 @@ type Reply struct {
 	Enhanced, BaselineFailed bool
 	Took, Held               time.Duration
 	Token                    string
-	// Stores are those that a remote baseline read.
-	Stores []string
+	// Reads are those of a remote baseline.
+	Reads Reads
 }
 
 // announceLocked tells a remote request of the attempt that has just begun.
@@ -82,11 +82,8 @@ func (c *Client) settle(remote *Remote, d *choose.Decision, in *choose.Input, v 
 	v.Token = c.signAhead(d, in.User, v.Ending)
 	cutoff, safe := d.Terms.Cutoffs(in.Endpoint)
 	reply := remote.Settle(v, max(cutoff, safe))
-	if len(reply.Stores) > 0 {
-		reader := c.watchReads(context.Background(), d.Terms, in.Endpoint)
-		for _, store := range reply.Stores {
-			_ = Read(reader, store, func() error { return nil })
-		}
+	if isWatched(d, in) {
+		c.meterReads(in.Endpoint, reply.Reads)
 	}
 	switch {
 	case reply.BaselineFailed && v.Plan != "":

@@ -62,7 +62,7 @@ func (r *reading) hear(now mono.Time, news *pb.StoreReads) {
 	s, allowed := r.store, window(r.order.Stages[r.stage].SlowReadNs)
 	if r.slowest = max(r.slowest, window(news.SlowestNs)); !r.slow && (news.Failed || r.slowest > allowed) {
 		s.count(now)
-		s.window.Slow(now, max(r.slowest, allowed)) // A store that refuses at once must be given the same rest as one that is slow.
+		s.window.Slow(now, max(r.slowest, allowed), allowed) // A store that refuses at once must be given the same rest as one that is slow.
 		r.slow = true
 	}
 	if news.Done {

@@ -24,6 +24,9 @@ func (r *request) otherWaits(fetched bool) {
 		return
 	}
 	c := r.client
+	if r.other.FeatureCost > 0 {
+		r.noteStore()
+	}
 	wait, fails := c.cell.trace.OtherFate(&r.Request)
 	c.after(wait, func() {
 		if fails {

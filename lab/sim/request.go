@@ -29,7 +29,8 @@ type request struct {
 	other *scenario.OtherService
 
 	// baseline is its present stage.
-	baseline round
+	baseline   round
+	stageBegan mono.Time
 	// used lists the hosts that baseline has called. Unless it was rerouted, the trace knows them.
 	used         []int32
 	fewUsed      [6]int32
@@ -111,9 +112,7 @@ func (r *request) ended(a *attempt) {
 func (r *request) run(stage scenario.Stage) {
 	b := &r.baseline
 	b.request, b.key, b.stage, b.cost = r, r.ID, stage, r.stageCost(scenario.Baseline, stage)
-	if stage == scenario.StageFeature {
-		r.noteStore()
-	}
+	r.stageBegan = r.client.now
 	b.start()
 }
 
@@ -121,6 +120,8 @@ func (r *request) stageEnded(ok bool) {
 	stage := r.baseline.stage
 	if !ok {
 		r.fail(stage.String() + ": no host answered")
+	} else if stage == scenario.StageFeature {
+		r.noteStore()
 	}
 	switch {
 	case r.over:

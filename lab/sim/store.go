@@ -10,11 +10,11 @@ import (
 // watchedOneIn is the SDK's sample of baselines whose stores it notes.
 const watchedOneIn = 16
 
-// noteStore is what ebb.Read does in baseline.
+// noteStore is what ebb.Read does in baseline, once that has read its features.
 func (r *request) noteStore() {
 	c := r.client
 	if c.cell.fleet.Scenario.Service.FeatureHosts == scenario.Store && !c.cell.off && r.ID%watchedOneIn == 0 {
-		c.meter.Reads(r.input.Endpoint, lanternfeed.FeaturePool)
+		c.meter.Reads(r.input.Endpoint, lanternfeed.FeaturePool, 1, c.now.Sub(r.stageBegan))
 	}
 }
 

@@ -53,7 +53,7 @@ func (l *shipped) Extra(client int, took float64, failed bool) {
 	l.reads = append(l.reads, duration(took))
 	w, slow := &l.windows[client%len(l.windows)], failed || duration(took) > l.slowRead()
 	if slow {
-		w.Slow(mono.Time(duration(l.s.now)), max(duration(took), l.slowRead()))
+		w.Slow(mono.Time(duration(l.s.now)), max(duration(took), l.slowRead()), l.slowRead())
 	}
 	w.Leave(mono.Time(duration(l.s.now)), !slow)
 }

@@ -164,7 +164,10 @@ func (r *request) baselineEnded() {
 
 func (s *session) finish(id int64, in *reader) {
 	r, served, tokenNumber := s.requests[id], in.int(), in.int()
-	reply := client.Reply{Enhanced: served == servedPlan, BaselineFailed: served == baselineFailed, Took: in.duration(), Held: in.duration(), Stores: list(in, in.text)}
+	reply := client.Reply{Enhanced: served == servedPlan, BaselineFailed: served == baselineFailed, Took: in.duration(), Held: in.duration()}
+	if reply.Reads.Stores = list(in, in.text); len(in.rest) > 0 { // A client of 0.4 says no more.
+		reply.Reads.Trips, reply.Reads.Quickest = int(in.int()), list(in, in.duration)
+	}
 	if r == nil || in.err != nil {
 		return
 	}

@@ -178,7 +178,7 @@ func (c *Compiled) compilePlan(t *pb.PlanTerms) plan {
 		p.elastic = p.elastic || on.Sharded || use.Or != use.Pool
 		stage := Stage{
 			Name: s.Name, Pool: on.Name, Or: s.Or, Sharded: on.Sharded, Reserved: on.Reserved,
-			Kind: s.Kind, SlowRead: time.Duration(on.SlowReadUs) * time.Microsecond,
+			Kind: s.Kind, SlowRead: time.Duration(on.SlowReadUs) * time.Microsecond, SlowLoneRead: time.Duration(on.SlowLoneReadUs) * time.Microsecond,
 			Cost:  time.Duration(s.CostMs * float64(time.Millisecond)),
 			Price: c.prices.Pools[use.Pool], OrPrice: c.prices.Pools[use.Or], Busy: on.Busy,
 		}

@@ -164,8 +164,8 @@ type Stage struct {
 	// Or is another pool that can run the stage, or "".
 	Or   string
 	Kind pb.StageKind
-	// SlowRead is how long a read of a Store may take.
-	SlowRead time.Duration
+	// SlowRead is how long a read of a Store may take. SlowLoneRead is that for baselines of one round trip, or 0.
+	SlowRead, SlowLoneRead time.Duration
 	// Sharded and Reserved describe Pool.
 	Sharded, Reserved bool
 	// Cost is the learned CPU time per unit of size.

@@ -5,7 +5,6 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/lanternfeed/ebb/internal/base/spelling"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -28,16 +27,6 @@ func (p *Plan) Has(kinds ...pb.StageKind) bool {
 
 // Has reports whether any plan has a stage of that kind. c may be nil.
 func (c *Compiled) Has(kind pb.StageKind) bool { return c != nil && c.withKind[kind] != 0 }
-
-// StoreNamed returns the terms' own spelling of a store's name, or "" if they have no such store.
-func (c *Compiled) StoreNamed(name string) string {
-	for _, p := range c.pools {
-		if p.SlowReadUs != 0 && spelling.Same(p.Name, name) {
-			return p.Name
-		}
-	}
-	return ""
-}
 
 // LocalPools lists the local pools of the plans that a request offers.
 func (c *Compiled) LocalPools(in *Input) (pools []string) {

@@ -84,7 +84,7 @@ func (a *Attempt) BeginRead(stage int, given func()) *pb.FromClient {
 // EndRead notes how a read went. The dispatcher hears at once of a turn's first slow read, and of the rest at its end.
 func (a *Attempt) EndRead(now mono.Time, stage int, took time.Duration, failed bool) *pb.FromClient {
 	r, slowRead := &a.permit.reads[stage], a.Plan.Stages[stage].SlowRead
-	r.slowest, r.failed, r.tooSlow = max(r.slowest, took), r.failed || failed, r.tooSlow || !window.MayGoOn(took, slowRead)
+	r.slowest, r.failed, r.tooSlow = max(r.slowest, took), r.failed || failed, r.tooSlow || !window.MayGoOn(took, max(slowRead, a.Plan.Stages[stage].SlowLoneRead))
 	switch r.open--; {
 	case r.leaving && r.open == 0:
 		return a.tell(a.endTurn(now, stage))

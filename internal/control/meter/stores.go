@@ -1,6 +1,7 @@
 package meter
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
@@ -15,6 +16,21 @@ type storeTally struct {
 	admitted, refused      uint64
 	reads                  Sketch
 	endpoints              table[string, struct{}]
+	trips                  table[string, tripTally]
+	quickest               time.Duration // of baseline's reads, or 0
+}
+
+type tripTally struct{ sum, squares float64 }
+
+func (s *storeTally) addTrips(endpoint string, sum, squares float64) {
+	t := entry(&s.trips, endpoint, MaxEndpoints)
+	t.sum, t.squares = t.sum+sum, t.squares+squares
+}
+
+func (s *storeTally) noteQuickest(read time.Duration) {
+	if read > 0 {
+		s.quickest = min(cmp.Or(s.quickest, read), read)
+	}
 }
 
 func (t *storeTallies) merge(reports []*pb.StoreReport) {
@@ -26,6 +42,10 @@ func (t *storeTallies) merge(reports []*pb.StoreReport) {
 		for _, name := range r.Endpoints {
 			entry(&s.endpoints, name, MaxEndpoints)
 		}
+		for _, trips := range r.Trips {
+			s.addTrips(trips.Endpoint, amount(trips.Sum), amount(trips.Squares))
+		}
+		s.noteQuickest(time.Duration(r.QuickestBaselineNs))
 	}
 }
 
@@ -33,7 +53,10 @@ func (t *storeTallies) report() []*pb.StoreReport {
 	return list(&t.table, func(name string, s *storeTally) *pb.StoreReport {
 		return &pb.StoreReport{
 			Name: name, WindowSeconds: s.seconds, LimitSeconds: s.limit, FlightSeconds: s.flight,
-			Admitted: s.admitted, Refused: s.refused, Reads: s.reads.Proto(), Endpoints: s.endpoints.keys,
+			Admitted: s.admitted, Refused: s.refused, Reads: s.reads.Proto(), Endpoints: s.endpoints.keys, QuickestBaselineNs: int64(s.quickest),
+			Trips: list(&s.trips, func(endpoint string, t *tripTally) *pb.StoreTrips {
+				return &pb.StoreTrips{Endpoint: endpoint, Sum: t.sum, Squares: t.squares}
+			}),
 		}
 	})
 }
@@ -61,12 +84,15 @@ func (c *Client) Use(pool string, use *pb.GateUse) {
 	entry(&g.pools, pool, maxEntries).use.merge(use)
 }
 
-// Reads notes that an endpoint's baseline reads a store.
-func (c *Client) Reads(endpoint, store string) {
+// Reads notes that an endpoint's baseline read a store, among so many round trips to any. quickest may be 0.
+func (c *Client) Reads(endpoint, store string, trips int, quickest time.Duration) {
 	g := &c.gateless
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	entry(&entry(&g.stores.table, store, maxEntries).endpoints, endpoint, MaxEndpoints)
+	s := entry(&g.stores.table, store, maxEntries)
+	entry(&s.endpoints, endpoint, MaxEndpoints)
+	s.addTrips(endpoint, float64(trips), float64(trips)*float64(trips))
+	s.noteQuickest(quickest)
 }
 
 func (g *gateless) drain(into *pb.ClientReport) *pb.ClientReport {

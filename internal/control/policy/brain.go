@@ -75,6 +75,7 @@ type Brain struct {
 	reach     map[string][]cells.Reach
 	census    census.Census
 	traffic   traffic
+	readers   storeReaders
 	endpoints map[string]*tail.Tail
 	spellings otherSpellings
 	values    values
@@ -248,11 +249,12 @@ func (b *Brain) learn(now mono.Time, elapsed time.Duration) {
 	r := b.inbox.Drain()
 	b.traffic.learn(now, elapsed, r.GetClients())
 	b.census.Learn(elapsed, r)
+	b.learnReaders(now, elapsed, r)
 	for _, p := range b.pools {
 		p.learn(elapsed, named(r.GetPools(), p.Name))
 		b.learnMoves(p, elapsed, named(r.GetPools(), p.Name))
 		if p.Store {
-			b.learnStore(now, elapsed, p, r)
+			b.learnStore(elapsed, p, r)
 		}
 	}
 	for _, p := range b.plans {

@@ -2,11 +2,8 @@ package policy
 
 import (
 	"cmp"
-	"maps"
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/base/mono"
-	"github.com/lanternfeed/ebb/internal/base/spelling"
 	"github.com/lanternfeed/ebb/internal/control/meter"
 	"github.com/lanternfeed/ebb/internal/dispatch/window"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -18,8 +15,6 @@ const (
 	overbookStore, growingRoom = 1.3, 0.25
 	// A step's reads are summed up in at most readsPerStep, so that no one step decides a store's distance.
 	readsPerStep = 3
-	// readerMemory is for how long an endpoint is taken to read a store after it was last seen to.
-	readerMemory = 5 * time.Minute
 )
 
 // storeState is what the leader knows of a pool that is a store.
@@ -28,44 +23,21 @@ type storeState struct {
 	windows, limit, flight, admitted, refused float64
 	reads                                     []*pb.Sketch // of the last steps
 
-	// readers has when each endpoint last read the store, or offered a plan that does.
-	readers  map[string]mono.Time
 	distance window.Distance
 }
 
 // learnStore takes a step's reports.
-func (b *Brain) learnStore(now mono.Time, elapsed time.Duration, p *pool, r *pb.Report) {
+func (b *Brain) learnStore(elapsed time.Duration, p *pool, r *pb.Report) {
 	s, report := &p.store, named(r.GetStores(), p.Name)
 	s.learn(elapsed, report)
-	if s.readers == nil {
-		s.readers = map[string]mono.Time{}
-	}
-	maps.DeleteFunc(s.readers, func(_ string, seen mono.Time) bool { return now.Sub(seen) > readerMemory })
-	reads := func(endpoint string) {
-		if name, _, measured := spelling.Find(b.endpoints, endpoint); measured {
-			s.readers[name] = now
-		}
-	}
-	for _, endpoint := range report.GetEndpoints() {
-		reads(endpoint)
-	}
-	for _, plan := range b.plans {
-		if !plan.runsOn(p.Name) {
-			continue
-		}
-		for _, o := range r.GetClients().GetOffers() {
-			if named(o.Plans, plan.Name) != nil {
-				reads(o.Endpoint)
-			}
-		}
-	}
 	var latest meter.Sketch
 	latest.MergeProto(report.GetReads())
 	sample := make([]time.Duration, int(min(latest.Count(), readsPerStep)))
 	for i := range sample {
 		sample[i] = latest.Quantile((float64(i) + 0.5) / float64(len(sample)))
 	}
-	s.distance.Learn(sample, ratio(report.GetLimitSeconds(), report.GetWindowSeconds()), b.readersSpan(p))
+	s.distance.Learn(sample, ratio(report.GetLimitSeconds(), report.GetWindowSeconds()), b.storeNeed(p.Name).Span)
+	s.distance.Bound(b.storeNeed(p.Name).Quickest)
 }
 
 // learn takes a step's report of the store, which may be nil.
@@ -76,20 +48,11 @@ func (s *storeState) learn(elapsed time.Duration, r *pb.StoreReport) {
 	s.reads = keepLast(append(s.reads, r.GetReads()), int(statusMemory/step))
 }
 
-// readersSpan is the lowest of the endpoints that read a store, or zero.
-func (b *Brain) readersSpan(p *pool) (least time.Duration) {
-	for name := range p.store.readers {
-		if t := b.endpoints[name]; t != nil && t.Low.P99 > 0 {
-			span := window.Span(t.Low.P50, t.Low.P99)
-			least = min(cmp.Or(least, span), span)
-		}
-	}
-	return least
-}
-
 // slowRead is how long a read of a store may take before its windows shrink.
-func (b *Brain) slowRead(p *pool) time.Duration {
-	slow := p.store.distance.SlowRead(b.readersSpan(p), min(p.share, b.allowed()))
+func (b *Brain) slowRead(p *pool) time.Duration { return b.slowReadFor(p, b.storeNeed(p.Name).PerTrip) }
+
+func (b *Brain) slowReadFor(p *pool, span time.Duration) time.Duration {
+	slow := p.store.distance.SlowRead(span, min(p.share, b.allowed()))
 	return max(min(slow, cmp.Or(p.MaxDelay, slow)), time.Microsecond)
 }
 

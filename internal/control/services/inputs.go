@@ -55,7 +55,7 @@ func (a *All) keepCommon(r *pb.Report) *pb.Report {
 		}
 	}
 	for _, s := range r.Stores {
-		own.Stores = append(own.Stores, &pb.StoreReport{Name: s.Name, Endpoints: s.Endpoints})
+		own.Stores = append(own.Stores, &pb.StoreReport{Name: s.Name, Endpoints: s.Endpoints, Trips: s.Trips, QuickestBaselineNs: s.QuickestBaselineNs})
 	}
 	return own
 }
@@ -71,7 +71,7 @@ func (a *All) shareReports(now mono.Time) {
 		pools[p.Name], stages[p.Name] = p, byOwner(a, p.Gates.GetStages(), (*pb.StageWork).GetPlan)
 	}
 	for _, s := range r.Stores {
-		s.Endpoints = nil
+		s.Endpoints, s.Trips = nil, nil
 	}
 	for _, s := range a.list {
 		own := &pb.Report{}

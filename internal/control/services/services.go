@@ -182,6 +182,7 @@ func (a *All) Advance(now mono.Time) (changes []Change, save *pb.PolicyState) {
 	if now.Sub(a.sharedAt) >= shareEvery && len(a.list) > 1 {
 		a.sharedAt = now
 		a.shareReports(now)
+		a.shareStoreNeeds()
 		a.divide(now)
 	}
 	for i, out := range a.advanceEach(now) {

@@ -43,6 +43,13 @@ func (d *Distance) Learn(reads []time.Duration, limit float64, span time.Duratio
 	}
 }
 
+// Bound takes baseline's quickest read, or 0 if none is known. A plan's reads that all take longer are large, and not distant.
+func (d *Distance) Bound(quickest time.Duration) {
+	if quickest > 0 {
+		d.distance = min(d.distance, quickest)
+	}
+}
+
 // SlowRead returns how long a read may take. span is the lowest among
 // the endpoints that use the store. share, up to 1, scales the queueing that is allowed.
 func (d *Distance) SlowRead(span time.Duration, share float64) time.Duration {

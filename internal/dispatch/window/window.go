@@ -16,7 +16,7 @@ const (
 	// A quick turn adds increase to the limit, and a slow one multiplies it by decrease.
 	increase, decrease = 0.05, 0.8
 	// Least is the lowest limit. With longestRest, it keeps a trickle of plans going that notice a recovery.
-	Least, longestRest = 0.002, 2 * time.Second
+	Least, longestRest = 0.002, 1500 * time.Millisecond
 	// A slow read has met a queue, which more extra reads would prolong. So no turn begins for drainFor times as long as
 	// it took, and a plan whose read took giveUpAt times too long reads no more. Both matter where reads are few and large.
 	drainFor, giveUpAt = 2, 1.25
@@ -34,6 +34,7 @@ type Window struct {
 	// owed is by how much the turns had overrun the limit at owedAt, in turns times nanoseconds.
 	owed            float64
 	owedAt, drained mono.Time
+	blocks          blocks
 }
 
 // Limit is how many plans may have their turn at once, on average.
@@ -69,11 +70,11 @@ func (w *Window) Enter(now mono.Time) {
 	w.flying++
 }
 
-// Slow takes the news of a read that took too long, failed or was never reported. Call it once for a turn at most.
-func (w *Window) Slow(now mono.Time, took time.Duration) {
+// Slow takes the news of a read that took over slowRead, failed or was never reported. Call it once for a turn at most.
+func (w *Window) Slow(now mono.Time, took, slowRead time.Duration) {
 	w.advance(now)
 	w.limit = max(w.limit*decrease, Least)
-	w.drained = max(w.drained, now.Add(min(time.Duration(max(drainFor, 1/w.limit-1)*float64(took)), longestRest)))
+	w.drained = max(w.drained, w.blocks.note(now, took, slowRead), now.Add(min(time.Duration(max(drainFor, 1/w.limit-1)*float64(took)), longestRest)))
 }
 
 // Leave ends a turn. quick says that it had reads, and that none was slow.

@@ -27,7 +27,7 @@ func play(busy float64, slowRead time.Duration) (p99 time.Duration, harvest floa
 		for ; len(flying) > 0 && flying[0].ends <= now; flying = flying[1:] {
 			took := flying[0].ends.Sub(flying[0].began)
 			if took > slowRead {
-				w.Slow(flying[0].ends, took)
+				w.Slow(flying[0].ends, took, slowRead)
 			}
 			w.Leave(flying[0].ends, took <= slowRead)
 		}
@@ -59,7 +59,7 @@ func TestASlowReadLeavesTimeForItsQueueToDrain(t *testing.T) {
 	w := Window{limit: 10}
 	w.Enter(0)
 	w.Enter(0)
-	w.Slow(0, took)
+	w.Slow(0, took, took/2)
 	w.Leave(0, false)
 	w.Leave(0, true) // A quick turn does not cut the rest short.
 	if w.HasRoom(mono.Time(took)) || !w.HasRoom(mono.Time(drainFor*took)) {
@@ -83,6 +83,46 @@ func TestAFractionalLimitIsKeptOnAverage(t *testing.T) {
 		}
 		if mean := turns * turn / span; mean < 0.98*limit || mean > 1.02*limit {
 			t.Errorf("%.3f plans read at once, under a limit of %v", mean, limit)
+		}
+	}
+}
+
+// turns gives one turn after another, and returns when each of those that were slow began.
+func turns(span, slowRead time.Duration, read func(turn int) time.Duration) (slow []mono.Time) {
+	w := &Window{limit: 1}
+	for turn, now := 0, mono.Time(0); now < mono.Time(span); turn++ {
+		took := read(turn)
+		if w.Enter(now); took > slowRead {
+			slow = append(slow, now)
+			w.Slow(now.Add(took), took, slowRead)
+		}
+		w.Leave(now.Add(took), took <= slowRead)
+		opens, _ := w.Opens()
+		now = max(opens, now.Add(took))
+	}
+	return slow
+}
+
+func TestAReadThatBreaksAWindowByItselfIsTriedOnceAMinute(t *testing.T) {
+	for _, largeOneIn := range []int{1, 10} {
+		slow := turns(11*time.Minute, 4*time.Millisecond, func(turn int) time.Duration {
+			if turn%largeOneIn == 0 {
+				return 60 * time.Millisecond
+			}
+			return time.Millisecond
+		})
+		if later := slices.DeleteFunc(slow, func(at mono.Time) bool { return at < mono.Time(time.Minute) }); len(later) < 9 || len(later) > 11 {
+			t.Errorf("with one read in %d large, %d of those were made in ten minutes", largeOneIn, len(later))
+		}
+	}
+}
+
+func TestAStoresRareHiccupsEachCostOnlyAShortRest(t *testing.T) {
+	var b blocks
+	for now := mono.Time(time.Minute); now < mono.Time(time.Hour); now = now.Add(15 * time.Second) {
+		b.note(now, time.Second, 4*time.Millisecond)
+		if rest := b.note(now+1, time.Second, 4*time.Millisecond).Sub(now); rest > longestRest {
+			t.Fatalf("the rest is %v", rest)
 		}
 	}
 }

@@ -1,0 +1,27 @@
+package client
+
+import (
+	"context"
+	"io"
+	"testing"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/control/meter"
+)
+
+func TestAWatchedBaselineReportsItsRoundTripsAndItsQuickestGoodRead(t *testing.T) {
+	c := &Client{meter: meter.NewClient(1)}
+	_, _ = watched(t.Context(), c, "home", func(ctx context.Context) (string, error) {
+		_ = TimedRead(ctx, "Rows", func() (time.Duration, error) { return 1, io.EOF })
+		_ = TimedRead(ctx, "users", func() (time.Duration, error) { return 2, nil })
+		return "", TimedRead(ctx, "Rows", func() (time.Duration, error) {
+			return 7, TimedRead(ctx, "Rows", func() (time.Duration, error) { return 5, nil }) // beside the other
+		})
+	})
+	relay := meter.NewMerger(1)
+	relay.AddClient(c.meter.Drain(time.Second))
+	stores := relay.Drain().GetStores()
+	if len(stores) != 2 || stores[0].Name != "rows" || stores[0].QuickestBaselineNs != 5 || len(stores[0].Trips) != 1 || stores[0].Trips[0].Sum != 3 {
+		t.Errorf("the leader is told %v", stores)
+	}
+}
