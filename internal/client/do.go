@@ -10,6 +10,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/base/pulse"
 	"github.com/lanternfeed/ebb/internal/client/choose"
 	"github.com/lanternfeed/ebb/internal/client/place"
+	"github.com/lanternfeed/ebb/internal/client/room"
 )
 
 // Result is a reply, and how its request ended. ebb.Result documents the other fields.
@@ -37,12 +38,15 @@ func Do[T any](ctx context.Context, c *Client, in choose.Input, arrived time.Tim
 	in.Barred = c.script.Barred != nil && c.script.Barred(ctx)
 	remote, _ := ctx.(*Remote)
 	process := remote.process()
+	var seat room.Seat
+	var reply Reply
 	if remote != nil {
-		in.Crowded = remote.Crowded
+		seat = remote.Seat
 	} else {
-		in.Crowded = c.room.Enter(now)
-		defer func() { c.room.Leave(mono.Quick()) }()
+		seat = c.room.Enter(now, in.Endpoint, signsOf(ctx, in.User, arrived))
+		defer func() { c.room.Leave(mono.Quick(), &seat, reply.Held) }()
 	}
+	seat.Tell(&in)
 	d := c.decide(now, &in, process)
 	place.VetTime(&d, now.Sub(start))
 	if c.script.Decided != nil {
@@ -80,7 +84,7 @@ func Do[T any](ctx context.Context, c *Client, in choose.Input, arrived time.Tim
 	}
 
 	why := extra.explain(&d, in.Endpoint)
-	reply := Reply{Took: baselineDone.Sub(start), Held: replied.Sub(baselineDone), BaselineFailed: err != nil}
+	reply = Reply{Took: baselineDone.Sub(start), Held: replied.Sub(baselineDone), BaselineFailed: err != nil}
 	if remote != nil {
 		reply, ending = c.settle(remote, &d, &in, Verdict{Ending: ending, Plan: res.Plan, Err: res.Err, Version: res.Version, Explanation: why})
 	} else if err == nil {
@@ -98,7 +102,7 @@ func Do[T any](ctx context.Context, c *Client, in choose.Input, arrived time.Tim
 	case reply.BaselineFailed: // A failure's time says nothing of baseline's tail, and it has no outcome.
 		c.meter.Failed(&in, d, ending)
 	default:
-		c.meter.Observe(&in, d, reply.Took, ending, reply.Held)
+		c.meter.Observe(&in, d, max(reply.Took-seat.HeldSinceStart, 0), ending, reply.Held) // Or the cutoff would feed on its own holds.
 		// With no notice, only the tokens that get an outcome would be counted, and value would be inflated.
 		if reply.Token != "" && c.session.Assigned(reply.Token) {
 			res.Token = reply.Token

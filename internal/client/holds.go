@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/client/room"
@@ -14,26 +15,38 @@ type Room struct {
 	room room.Room
 }
 
-// Enter counts a request, and ends a hold if the request needs its place. It returns the chance that it must do without a plan.
-func (r *Room) Enter(now mono.Time) (crowded float64) {
+// Enter counts a request, and ends a hold if the request needs its place.
+func (r *Room) Enter(now mono.Time, endpoint string, signs room.Signs) room.Seat {
 	r.mu.Lock()
-	crowded, hold := r.room.Enter(now)
+	seat, hold := r.room.Enter(now, endpoint, signs)
 	r.mu.Unlock()
 	if hold != nil {
 		hold.End()
 	}
-	return crowded
+	return seat
 }
 
 // Leave notes that a request's reply left at the given time.
-func (r *Room) Leave(at mono.Time) {
-	r.with(func(r *room.Room) { r.Leave(at) })
+func (r *Room) Leave(at mono.Time, seat *room.Seat, held time.Duration) {
+	r.with(func(r *room.Room) { r.Leave(at, seat, held) })
 }
 
 func (r *Room) with(f func(*room.Room)) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	f(&r.room)
+}
+
+// signsOf is for a request of this process, whose arrival may be zero.
+func signsOf(ctx context.Context, user string, arrived time.Time) room.Signs {
+	signs := room.Signs{User: user}
+	if ctx.Value(vetoKey{}) != nil { // The front's contexts and starts are its own, and not its callers'.
+		return signs
+	}
+	if signs.Context = ctx.Done(); !arrived.IsZero() {
+		signs.Start = arrived.UnixNano()
+	}
+	return signs
 }
 
 // roomOf returns the room of the process that serves a request. remote may be nil.

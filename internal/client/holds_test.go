@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/client/choose"
 	"github.com/lanternfeed/ebb/internal/client/script"
+	"github.com/lanternfeed/ebb/internal/control/meter"
 )
 
 // holding returns a client that gives every request the plan "first", under a safe cutoff.
@@ -38,5 +39,21 @@ func TestAnArrivalPastBaselinesOwnPeakEndsAHold(t *testing.T) {
 	}
 	if res := <-held; res.Ending != choose.Late || res.Value != "base" || time.Since(start) > cutoff/2 {
 		t.Errorf("got %+v after %v", res, time.Since(start))
+	}
+}
+
+func TestAnEarlierCallsHoldIsNoPartOfBaselinesTime(t *testing.T) {
+	c, start := holding(t, 300*time.Millisecond), time.Now()
+	first := run(context.Background(), c, start, endless, nil)
+	if first.Ending != choose.Late {
+		t.Skipf("the machine stalled for the whole cutoff: %+v", first)
+	}
+	_, holds := c.Endings()
+	c.meter = meter.NewClient(1) // which no session drains
+	run(context.Background(), c, start, nil, nil)
+	var took meter.Sketch
+	took.MergeProto(c.meter.Drain(time.Second).Endpoints[0].Baseline)
+	if unheld := time.Since(start) - holds[0].Sum; took.Quantile(1) > 2*unheld+time.Millisecond {
+		t.Errorf("baseline is said to have taken %v, of a request that took %v without its hold", took.Quantile(1), unheld)
 	}
 }

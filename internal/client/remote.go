@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/client/choose"
+	"github.com/lanternfeed/ebb/internal/client/room"
 )
 
 // Remote is a context for Do, for a request that another process serves. That process runs baseline and holds
@@ -23,8 +24,8 @@ type Remote struct {
 	Settle func(v Verdict, tail time.Duration) Reply
 	// Starved says that Do is not given all of the request's plans, since the process has no CPU for some.
 	Starved bool
-	// Crowded is what the request was told as it entered the Process's Room.
-	Crowded float64
+	// Seat is the request's, in the Process's Room.
+	Seat room.Seat
 }
 
 // Hold says how long a reply may wait for its Verdict, and what it carries if none comes.

@@ -51,12 +51,13 @@ func (n *clientNode) bootClient(p *process) {
 	c.session = startClientSession(c)
 }
 
-func (c *client) decide(in *choose.Input) choose.Decision {
+func (c *client) decide(in *choose.Input, seat *room.Seat) choose.Decision {
 	var hold *room.Hold
-	if in.Crowded, hold = c.room.Enter(c.now); hold != nil {
+	// Each request makes one call, so it needs no signs.
+	if *seat, hold = c.room.Enter(c.now, in.Endpoint, room.Signs{}); hold != nil {
 		hold.End()
 	}
-	if c.cell.off {
+	if seat.Tell(in); c.cell.off {
 		return choose.Decision{Reason: choose.Off}
 	}
 	if !c.wanted {

@@ -9,7 +9,7 @@ import (
 // beginOther is begin for a request of another service, which offers no plan.
 func (r *request) beginOther() {
 	r.input = choose.Input{Endpoint: feed.Endpoint(r.other), Has: func(string) bool { return false }}
-	r.decision = r.client.decide(&r.input)
+	r.decision = r.client.decide(&r.input, &r.seat)
 	r.baseline.done = r.otherWaits
 	if r.other.FeatureCost > 0 {
 		r.run(scenario.StageFeature)

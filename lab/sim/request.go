@@ -22,6 +22,7 @@ type request struct {
 	hints    [len(scenario.ExtraPlans)]choose.Hint
 	decision choose.Decision
 	attempt  *attempt
+	seat     room.Seat
 	// dropped is the first choice, if work on it had begun when it gave way.
 	dropped scenario.Plan
 
@@ -76,7 +77,7 @@ func (r *request) begin() {
 	if c.cell.fleet.Scenario.Service.FanOut == scenario.AllShards {
 		r.input.Shards = c.cell.shardNames
 	}
-	r.decision = c.decide(&r.input)
+	r.decision = c.decide(&r.input, &r.seat)
 	place.VetTime(&r.decision, c.now.Sub(r.start()))
 	c.cell.begun++
 	r.baseline.done = r.bound.stageEnded
@@ -234,7 +235,7 @@ func (r *request) finish(ending choose.Reason) raw.Request {
 		if r.hold != nil {
 			c.room.Unhold(c.now, r.hold)
 		}
-		c.room.Leave(c.now)
+		c.room.Leave(c.now, &r.seat, 0)
 		c.requests--
 	}
 	row := raw.NewRequest(c.cell.fleet.Scenario, &r.Request)

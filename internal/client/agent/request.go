@@ -16,6 +16,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/base/stack"
 	"github.com/lanternfeed/ebb/internal/client"
 	"github.com/lanternfeed/ebb/internal/client/choose"
+	"github.com/lanternfeed/ebb/internal/client/room"
 )
 
 // mostRequests is how many requests one process may have open.
@@ -37,8 +38,7 @@ type request struct {
 	stated ebb.Request
 	plans  []string
 	visit  visit
-	// crowded is as in client.Remote.
-	crowded float64
+	seat   room.Seat
 	// traceParent is the application's span, as in the W3C header of that name.
 	traceParent string
 	badField    error // why it is excluded
@@ -54,8 +54,9 @@ type request struct {
 }
 
 func (s *session) begin(id int64, in *reader) error {
+	age := in.duration()
 	r := &request{session: s, id: id, reply: client.Reply{Lost: true}, baselineDone: make(chan struct{}), stated: ebb.Request{
-		Start: time.Now().Add(-in.duration()), Deadline: time.Duration(in.int()), Size: in.float(), Exclude: in.int() != 0,
+		Start: time.Now().Add(-age), Deadline: time.Duration(in.int()), Size: in.float(), Exclude: in.int() != 0,
 		Endpoint: in.text(), User: in.text(), Segment: in.text(), Shard: in.text(),
 	}}
 	r.plans = list(in, in.text)
@@ -73,10 +74,20 @@ func (s *session) begin(id int64, in *reader) error {
 	}
 	r.visit = visit{endpoint: r.stated.Endpoint, size: (&choose.Input{Size: r.stated.Size}).Units(), start: mono.Now()}
 	s.cpu.baselineBegan(&r.visit)
-	r.crowded = s.process.Room.Enter(r.visit.start)
+	r.seat = s.process.Room.Enter(r.visit.start, r.stated.Endpoint, r.signs(age))
 	r.wanted, r.abandon = context.WithCancel(s.ctx)
 	s.requests[id], s.unstarted = r, append(s.unstarted, r)
 	return nil
+}
+
+// signs is for a request that was so old when it was sent. Its start is known only to within the frame's time on the way.
+func (r *request) signs(age time.Duration) room.Signs {
+	const upToSpan = len("00-") + 32
+	signs := room.Signs{User: r.stated.User, Trace: r.traceParent[:min(len(r.traceParent), upToSpan)]}
+	if age > 0 {
+		signs.Start = r.stated.Start.UnixMilli()
+	}
+	return signs
 }
 
 func (r *request) readFeatures(in *reader) {
@@ -94,7 +105,7 @@ func (r *request) readFeatures(in *reader) {
 
 func (r *request) serve() {
 	stack.Grow()
-	remote := &client.Remote{Process: &r.process, Crowded: r.crowded, BaselineDone: r.baselineDone, Hold: r.announce, Settle: r.settle}
+	remote := &client.Remote{Process: &r.process, Seat: r.seat, BaselineDone: r.baselineDone, Hold: r.announce, Settle: r.settle}
 	plans := make(ebb.Plans[struct{}], len(r.plans))
 	if r.wanted.Err() == nil {
 		offered := r.cpu.offer(mono.Now(), &r.visit, r.plans)
@@ -173,7 +184,7 @@ func (s *session) finish(id int64, in *reader) {
 	}
 	delete(s.requests, id)
 	left := mono.Now().Add(min(reply.Took+reply.Held-time.Since(r.stated.Start), 0)) // The frame may have waited to share a write.
-	s.process.Room.Leave(left)
+	s.process.Room.Leave(left, &r.seat, reply.Held)
 	s.cpu.baselineEnded(&r.visit)
 	defer r.abandon()
 	r.mu.Lock()

@@ -1,6 +1,7 @@
 package choose
 
 import (
+	"cmp"
 	"math"
 	"math/bits"
 	"time"
@@ -105,7 +106,10 @@ func (c *Chooser) decide(now mono.Time, in *Input, rnd uint64, first, d *Decisio
 			r.bid.Plans &= v.terms.secondChoices(&first.Assignment)
 		}
 		r.closeFanOuts(in.Shards)
-		r.assign(d, in.Endpoint)
+		if r.assign(d, in.Endpoint); in.Partial && d.NeedsRoom() {
+			left := max(r.bid.cutoff/cutoffPerAllowance-in.HeldBefore, 1)
+			d.MaxWait = min(cmp.Or(d.MaxWait, left), left)
+		}
 	}
 	sampleRate := min(v.terms.terms.SampleRate, 1)
 	if d.Reason == Starved {

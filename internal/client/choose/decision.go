@@ -46,6 +46,9 @@ type Input struct {
 	Barred bool
 	// Crowded is the chance that the request must do without a plan, because its process could not hold its reply.
 	Crowded float64
+	// Partial says that this is one of several calls that a request makes in a row. The earlier ones were held for HeldBefore.
+	Partial    bool
+	HeldBefore time.Duration
 	// Stalls are the process's own, or nil.
 	Stalls *Stalls
 	// Has reports whether the caller can run a plan. Nil means all of them.

@@ -8,6 +8,10 @@ const (
 	// about a millisecond late, and the reply still has to leave.
 	deadlineMargin = 2 * time.Millisecond
 
+	// A request's p99 is at least that of any of its calls, and may rise by a tenth. So calls in
+	// a row may be held, all together, for one part in cutoffPerAllowance of a cutoff.
+	cutoffPerAllowance = 10
+
 	// MostHeldOut is the most that measuring keeps back, of the requests that would get a plan.
 	MostHeldOut = 0.15
 

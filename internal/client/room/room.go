@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/client/choose"
 )
 
 const (
@@ -48,6 +49,20 @@ type Room struct {
 	arrived mono.Time
 	// behind is the share of plans that outlast their baselines.
 	behind float64
+
+	calls calls
+}
+
+// Seat is what a request is told as it enters.
+type Seat struct {
+	// Crowded is the chance that it must do without a plan.
+	Crowded float64
+	Call
+}
+
+// Tell sets what a decision needs to know of the seat.
+func (s *Seat) Tell(in *choose.Input) {
+	in.Crowded, in.Partial, in.HeldBefore = s.Crowded, s.Partial, s.Held
 }
 
 // Hold is one reply's wait for its plan.
@@ -58,9 +73,8 @@ type Hold struct {
 	End func()
 }
 
-// Enter counts a request, which must Leave. It returns the chance that the request must do without a
-// plan, and the hold that must end for it, if any.
-func (r *Room) Enter(now mono.Time) (crowded float64, end *Hold) {
+// Enter counts a request, which must Leave. It also returns the hold that must end for it, if any.
+func (r *Room) Enter(now mono.Time, endpoint string, signs Signs) (seat Seat, end *Hold) {
 	r.advance(now)
 	if r.arrived != 0 {
 		r.gap += (r.at.Sub(r.arrived) - r.gap) / remembered
@@ -70,18 +84,19 @@ func (r *Room) Enter(now mono.Time) (crowded float64, end *Hold) {
 	}
 	r.open++
 	r.peak.note(now, r.open-r.ended-len(r.holds))
-	if !r.mayHold() {
-		crowded = min(r.behind, 1-leastTried)
+	if seat.Call = r.calls.begin(now, endpoint, signs); seat.Partial || !r.mayHold() {
+		seat.Crowded = min(r.behind, 1-leastTried)
 	}
 	if last := len(r.holds) - 1; last >= 0 && r.full() { // Its plan has done the least.
 		end, r.ended = r.holds[last], r.ended+1
 		r.holds = slices.Delete(r.holds, last, last+1)
 	}
-	return crowded, end
+	return seat, end
 }
 
-// Leave notes that a request's reply has left.
-func (r *Room) Leave(now mono.Time) {
+// Leave notes that a request's reply has left, after being held for so long.
+func (r *Room) Leave(now mono.Time, seat *Seat, held time.Duration) {
+	r.calls.end(now, &seat.Call, held)
 	r.advance(now)
 	r.open--
 }

@@ -14,8 +14,8 @@ import (
 
 // Rule has the methods of a room.Room.
 type Rule interface {
-	Enter(mono.Time) (crowded float64, end *room.Hold)
-	Leave(mono.Time)
+	Enter(mono.Time, string, room.Signs) (room.Seat, *room.Hold)
+	Leave(mono.Time, *room.Seat, time.Duration)
 	Ahead()
 	Hold(mono.Time, *room.Hold) bool
 	Unhold(mono.Time, *room.Hold)
@@ -110,19 +110,19 @@ func (r *run) accept() {
 
 func (r *run) serve(p *process, q request) {
 	p.open++
-	crowded, ended := p.Enter(r.now)
+	seat, ended := p.Enter(r.now, "", room.Signs{})
 	if ended != nil {
 		r.after(200*time.Microsecond, ended.End) // A reply takes a moment to leave.
 	}
 	reply := func() {
 		p.open--
-		p.Leave(r.now)
+		p.Leave(r.now, &seat, 0)
 		r.times = append(r.times, r.now.Sub(q.arrived))
 		r.accept()
 	}
 	r.after(q.baseline, func() {
 		switch {
-		case q.luck < crowded:
+		case q.luck < seat.Crowded:
 			reply()
 		case r.Plan <= q.baseline:
 			p.Ahead()

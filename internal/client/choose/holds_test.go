@@ -1,0 +1,25 @@
+package choose
+
+import (
+	"testing"
+	"time"
+)
+
+func TestCallsInARowShareATenthOfACutoff(t *testing.T) {
+	in, c := request(2, 0, 0), leased(testTerms())
+	tenth := c.Decide(begin, &in, 1).Cutoff / 10
+	for before, want := range map[time.Duration]time.Duration{0: tenth, ms: tenth - ms, time.Second: 1} {
+		in.Partial, in.HeldBefore = true, before
+		if d := c.Decide(begin, &in, 1); d.Plan == nil || d.MaxWait != want {
+			t.Errorf("after holds of %v, the reply may wait %v, want %v", before, d.MaxWait, want)
+		}
+	}
+}
+
+func TestACrowdedRequestIsInNeitherArm(t *testing.T) {
+	in := request(2, 0, 0)
+	in.Crowded = 1
+	if d := leased(testTerms()).Decide(begin, &in, 1); d.Reason != Crowded || d.Plan != nil || d.Book != nil || d.Assignment.Plan != "" {
+		t.Errorf("got %+v", d)
+	}
+}

@@ -1,0 +1,46 @@
+package room
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/base/mono"
+)
+
+func TestARequestsCallsAreToldOfEachOther(t *testing.T) {
+	const ms = time.Millisecond
+	type told struct {
+		partial          bool
+		held, sinceStart time.Duration
+	}
+	alone, inARow := [3]told{}, [3]told{{true, 0, 0}, {true, ms, 0}, {true, 2 * ms, 0}}
+	servers := make(chan struct{})
+	for name, c := range map[string]struct {
+		signs func(request int) Signs
+		want  [3]told
+	}{
+		"a context":            {func(int) Signs { return Signs{Context: make(chan struct{})} }, inARow},
+		"a user":               {func(n int) Signs { return Signs{User: fmt.Sprint(n % 20)} }, inARow},
+		"a trace":              {func(n int) Signs { return Signs{Trace: fmt.Sprint(n)} }, inARow},
+		"a start":              {func(n int) Signs { return Signs{Start: int64(n + 1), User: fmt.Sprint(n)} }, [3]told{{true, 0, 0}, {true, ms, ms}, {false, 2 * ms, 2 * ms}}},
+		"nothing":              {func(int) Signs { return Signs{} }, alone},
+		"the server's context": {func(int) Signs { return Signs{Context: servers} }, alone},
+		"everybody's user":     {func(int) Signs { return Signs{User: "anonymous"} }, alone},
+	} {
+		var r Room
+		var now mono.Time
+		for request := range 3 * mostTraces {
+			var got [3]told
+			signs := c.signs(request)
+			for i := range got {
+				seat, _ := r.Enter(now.Add(ms), "home", signs)
+				got[i], now = told{seat.Partial, seat.Held, seat.HeldSinceStart}, now.Add(20*ms)
+				r.Leave(now, &seat, ms)
+			}
+			if request > mostCalls && got != c.want {
+				t.Fatalf("calls that share %s, in request %d: got %v, want %v", name, request, got, c.want)
+			}
+		}
+	}
+}
