@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/owncpu"
 	"github.com/lanternfeed/ebb/internal/host/pod"
 )
 
@@ -74,7 +75,7 @@ func readThreads(root fs.FS) map[string]threadTime {
 	for _, entry := range entries {
 		var t threadTime
 		dir := path.Join(tasks, entry.Name())
-		if _, err := fmt.Sscan(readFile(root, dir, "schedstat"), &t.ran, &t.waited); err == nil {
+		if _, err := fmt.Sscan(owncpu.ReadFile(root, dir, "schedstat"), &t.ran, &t.waited); err == nil {
 			threads[dir] = t
 		}
 	}
@@ -84,16 +85,10 @@ func readThreads(root fs.FS) map[string]threadTime {
 // lastCore is the core on which a thread ran last, or -1.
 func lastCore(root fs.FS, dir string) int {
 	const afterName = 39 - 3 // See proc_pid_stat(5).
-	stat := readFile(root, dir, "stat")
+	stat := owncpu.ReadFile(root, dir, "stat")
 	if fields := strings.Fields(stat[strings.LastIndexByte(stat, ')')+1:]); len(fields) > afterName {
 		core, _ := strconv.Atoi(fields[afterName])
 		return core
 	}
 	return -1
-}
-
-// readFile returns "" for a file that cannot be read.
-func readFile(root fs.FS, elem ...string) string {
-	text, _ := fs.ReadFile(root, path.Join(elem...))
-	return string(text)
 }

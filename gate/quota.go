@@ -3,59 +3,21 @@ package gate
 import (
 	"fmt"
 	"io/fs"
-	"iter"
 	"math"
-	"path"
-	"slices"
-	"strings"
+
+	"github.com/lanternfeed/ebb/internal/base/owncpu"
 )
-
-// cgroups yields the folders that may describe the process's CPU cgroup, and then those of its parents.
-func cgroups(root fs.FS) iter.Seq[string] {
-	return func(yield func(string) bool) {
-		for line := range strings.Lines(readFile(root, "proc/self/cgroup")) {
-			_, rest, _ := strings.Cut(strings.TrimSpace(line), ":")
-			controllers, dir, _ := strings.Cut(rest, ":")
-			mount := "sys/fs/cgroup"
-			if slices.Contains(strings.Split(controllers, ","), "cpu") {
-				mount += "/cpu"
-			} else if controllers != "" {
-				continue
-			}
-			// Going up also finds a container's own cgroup where that is mounted as the root.
-			for dir, done := path.Clean("/"+dir), false; !done; dir, done = path.Dir(dir), dir == "/" {
-				if !yield(path.Join(mount, dir)) {
-					return
-				}
-			}
-		}
-	}
-}
-
-// cpuQuota returns how many CPUs the process's cgroups allow it, or infinity. The
-// runtime knows, but tells only GOMAXPROCS, which is rounded up and at least 2.
-func cpuQuota(root fs.FS) float64 {
-	least := math.Inf(1)
-	for dir := range cgroups(root) {
-		limit := readFile(root, dir, "cpu.max") + readFile(root, dir, "cpu.cfs_quota_us") + readFile(root, dir, "cpu.cfs_period_us")
-		var quota, period float64
-		if _, err := fmt.Sscan(limit, &quota, &period); err == nil && quota > 0 {
-			least = min(least, quota/period)
-		}
-	}
-	return least
-}
 
 // The kubelet gives a container sharesPerCPU for each CPU that it requests, and noShares if it requests none.
 const sharesPerCPU, noShares, mostShares = 1024, 2, 1 << 18
 
 // cpuRequest returns how many CPUs a container of Kubernetes requests, or infinity if it requests none.
 func cpuRequest(root fs.FS) float64 {
-	for dir := range cgroups(root) {
+	for dir := range owncpu.Cgroups(root) {
 		var shares, weight float64
-		if _, err := fmt.Sscan(readFile(root, dir, "cpu.weight"), &weight); err == nil {
+		if _, err := fmt.Sscan(owncpu.ReadFile(root, dir, "cpu.weight"), &weight); err == nil {
 			shares = sharesOf(weight)
-		} else if _, err := fmt.Sscan(readFile(root, dir, "cpu.shares"), &shares); err != nil {
+		} else if _, err := fmt.Sscan(owncpu.ReadFile(root, dir, "cpu.shares"), &shares); err != nil {
 			continue
 		}
 		if shares > noShares {
@@ -93,7 +55,7 @@ func sharesOf(weight float64) float64 {
 
 // cpusGiven returns the process's CPU quota or, in a pod that has none, its request. It is infinity if the process has neither.
 func cpusGiven(root fs.FS, inKubernetes bool) float64 {
-	quota := cpuQuota(root)
+	quota := owncpu.Quota(root)
 	if !math.IsInf(quota, 1) || !inKubernetes {
 		return quota
 	}

@@ -6,6 +6,8 @@ import (
 	"runtime"
 	"testing"
 	"testing/fstest"
+
+	"github.com/lanternfeed/ebb/internal/base/owncpu"
 )
 
 // Making a real quota needs root; bench/quota does.
@@ -33,7 +35,7 @@ func TestCoresUnderAQuota(t *testing.T) {
 		for name, text := range c.files {
 			root["sys/fs/cgroup/"+name] = &fstest.MapFile{Data: []byte(text)}
 		}
-		host := (&Config{Cores: c.given}).host(0, c.procs, cpuQuota(root))
+		host := (&Config{Cores: c.given}).host(0, c.procs, owncpu.Quota(root))
 		if host.Cores != c.cores || host.Cores-host.KeepFree != c.forExtraWork {
 			t.Errorf("%s: got %+v, want %d cores and %d of them for extra work", c.name, host, c.cores, c.forExtraWork)
 		}
@@ -45,7 +47,7 @@ func TestCoresFollowTheRuntimesLimitAndNotTheHost(t *testing.T) {
 	if runtime.NumCPU() == limit {
 		limit = 2
 	}
-	if cpuQuota(os.DirFS("/")) < float64(limit) {
+	if owncpu.Quota(os.DirFS("/")) < float64(limit) {
 		t.Skip("this process's own quota is lower")
 	}
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(limit))

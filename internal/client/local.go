@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -18,11 +19,14 @@ type turnKey struct{}
 
 // Local runs a stage in this process. ebb.Local documents it.
 func Local(ctx context.Context, stage string, work func(context.Context) error) error {
-	return thisProcess.Local(ctx, stage, func() (cpu time.Duration, err error) {
+	return thisProcess.local(ctx, stage, func(cost time.Duration) (cpu time.Duration, err error) {
 		if ctx.Value(turnKey{}) != nil { // It has a core, and the outer stage is charged.
 			return 0, work(ctx)
 		}
-		turn, err := cores.Take(ctx)
+		turn, err := cores.Take(ctx, cost)
+		if a := scopeOf(ctx).attempt; errors.Is(err, cores.ErrNoQuota) {
+			a.step(func(now mono.Time) { a.endLocked(now, choose.Refused) })
+		}
 		if err != nil {
 			return 0, err
 		}
@@ -39,7 +43,8 @@ func Yield(ctx context.Context) error {
 	return nil
 }
 
-func inLocalStage(ctx context.Context, name string, work func() (cpu time.Duration, err error)) error {
+// inLocalStage gives work what is left of the stage's usual cost.
+func inLocalStage(ctx context.Context, name string, work func(cost time.Duration) (cpu time.Duration, err error)) error {
 	s := scopeOf(ctx)
 	if s == nil {
 		return extra.Refuse(ctx, errOutsidePlan)
@@ -47,15 +52,19 @@ func inLocalStage(ctx context.Context, name string, work func() (cpu time.Durati
 	return s.call(ctx, func() error {
 		a, plan := s.attempt, s.attempt.place.Plan
 		if a.client.script.Stub != nil {
-			_, err := work()
+			_, err := work(0)
 			return err
 		}
 		stage := slices.IndexFunc(plan.Stages, func(st choose.Stage) bool { return st.Kind == choose.Local && spelling.Same(st.Name, name) })
 		if stage < 0 {
 			return fmt.Errorf("ebb: plan %q has no stage %q on a local pool in the configuration", plan.Name, name)
 		}
-		a.step(func(now mono.Time) { a.sendLocked(a.place.Enter(now, stage)) })
-		cpu, err := work()
+		var left time.Duration
+		a.step(func(now mono.Time) {
+			a.sendLocked(a.place.Enter(now, stage))
+			left = max(time.Duration(float64(plan.Stages[stage].Cost)*a.place.Size)-a.spent[stage], 0)
+		})
+		cpu, err := work(time.Duration(float64(left) * s.share))
 		a.step(func(mono.Time) { a.spent[stage] += cpu })
 		return err
 	})

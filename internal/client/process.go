@@ -58,8 +58,12 @@ func (p *Process) loadNow() *cores.Load {
 
 // Local runs a local stage whose work the process does and times.
 func (p *Process) Local(ctx context.Context, stage string, work func() (cpu time.Duration, err error)) error {
-	return inLocalStage(ctx, stage, func() (time.Duration, error) {
-		cpu, err := work()
+	return p.local(ctx, stage, func(time.Duration) (time.Duration, error) { return work() })
+}
+
+func (p *Process) local(ctx context.Context, stage string, work func(cost time.Duration) (cpu time.Duration, err error)) error {
+	return inLocalStage(ctx, stage, func(cost time.Duration) (time.Duration, error) {
+		cpu, err := work(cost)
 		p.cores.Spend(cpu)
 		return cpu, err
 	})

@@ -6,6 +6,7 @@ package cores
 
 import (
 	"context"
+	"errors"
 	"runtime"
 	"runtime/metrics"
 	"sync"
@@ -36,6 +37,8 @@ type Turn struct {
 	// stage ends with the turn, or with the plan that took it.
 	stage context.Context
 	end   context.CancelFunc
+	// unbook is nil unless the process has a quota that it could use up.
+	unbook func()
 
 	mu            sync.Mutex
 	began, looked mono.Time
@@ -44,8 +47,11 @@ type Turn struct {
 	samples       [2]metrics.Sample
 }
 
-// Take waits for a core that baseline does not need. Unless it fails, End is due.
-func Take(ctx context.Context) (*Turn, error) {
+// ErrNoQuota is for a stage that would get its process throttled.
+var ErrNoQuota = errors.New("ebb: the process's CPU limit has no room for the local stage")
+
+// Take waits for a core that baseline does not need, for a stage that should take so much CPU time. Unless it fails, End is due.
+func Take(ctx context.Context, cost time.Duration) (*Turn, error) {
 	select {
 	case slots() <- struct{}{}:
 	case <-ctx.Done():
@@ -54,6 +60,12 @@ func Take(ctx context.Context) (*Turn, error) {
 	t := &Turn{began: mono.Now(), samples: [2]metrics.Sample{{Name: "/sched/goroutines/running:goroutines"}, {Name: "/sched/goroutines/runnable:goroutines"}}}
 	t.stage, t.end = context.WithCancel(ctx)
 	t.looked = t.began.Add(-lookEvery)
+	if quota := ownLimit.cpus(); quota < float64(runtime.GOMAXPROCS(0)) {
+		if t.unbook = ownLimit.book(quota, cost); t.unbook == nil {
+			t.End()
+			return nil, ErrNoQuota
+		}
+	}
 	if err := t.Yield(ctx); err != nil {
 		t.End()
 		return nil, err
@@ -61,7 +73,7 @@ func Take(ctx context.Context) (*Turn, error) {
 	return t, nil
 }
 
-// Yield sleeps while other goroutines need the core. It returns the context's error.
+// Yield sleeps while other goroutines need the core, or the quota is nearly spent. It returns the context's error.
 // It never sleeps past the end of the turn or its plan: work that goes on then was detached, and baseline may be waiting for it.
 func (t *Turn) Yield(ctx context.Context) error {
 	t.mu.Lock()
@@ -79,6 +91,10 @@ func (t *Turn) Yield(ctx context.Context) error {
 		time.Sleep(nap)
 		t.looked = mono.Quick()
 	}
+	for t.unbook != nil && ctx.Err() == nil && t.stage.Err() == nil && ownLimit.spent() {
+		time.Sleep(noteEvery)
+		t.looked = mono.Quick()
+	}
 	t.paused += t.looked.Sub(now)
 	return ctx.Err()
 }
@@ -91,7 +107,9 @@ func (t *Turn) overbooked() int {
 
 // End frees the core, and returns for how long the turn had it.
 func (t *Turn) End() time.Duration {
-	t.end()
+	if t.end(); t.unbook != nil {
+		t.unbook()
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	<-slots()
@@ -102,10 +120,12 @@ func (t *Turn) End() time.Duration {
 type Load struct {
 	CPU   time.Duration
 	Cores int
+	// Quota is how many CPUs it may use on average, or 0 if that is not known.
+	Quota float64
 }
 
 // OwnLoad is this process's.
-func OwnLoad() Load { return Load{owncpu.Used(), runtime.GOMAXPROCS(0)} }
+func OwnLoad() Load { return Load{owncpu.Used(), runtime.GOMAXPROCS(0), ownLimit.cpus()} }
 
 // Account measures one process's spare CPU. The zero value is ready.
 type Account struct {
@@ -134,6 +154,9 @@ func (a *Account) Use(now mono.Time, load Load) *pb.GateUse {
 		return nil
 	}
 	all, seconds := float64(load.Cores), min(span, longestSpan).Seconds()
+	if load.Quota > 0 {
+		all = min(all, load.Quota)
+	}
 	usable := min(max(fullShare*all-baseline, 0), float64(slotsOf(load.Cores)))
 	return &pb.GateUse{Total: all * seconds, Baseline: baseline * seconds, Usable: usable * seconds}
 }

@@ -15,7 +15,7 @@ func TestMain(m *testing.M) {
 }
 
 func TestATurnGetsNoCoreWhileOthersWantThemAll(t *testing.T) {
-	turn, err := Take(t.Context())
+	turn, err := Take(t.Context(), 0)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -46,7 +46,7 @@ func TestATurnGetsNoCoreWhileOthersWantThemAll(t *testing.T) {
 
 func TestOneOfSeveralCoresIsNeverTaken(t *testing.T) {
 	for range max(runtime.GOMAXPROCS(0)-1, 1) {
-		turn, err := Take(t.Context())
+		turn, err := Take(t.Context(), 0)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -54,7 +54,7 @@ func TestOneOfSeveralCoresIsNeverTaken(t *testing.T) {
 	}
 	cutoff, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
 	defer cancel()
-	if _, err := Take(cutoff); err == nil {
+	if _, err := Take(cutoff, 0); err == nil {
 		t.Error("the last core was taken")
 	}
 }
@@ -62,7 +62,7 @@ func TestOneOfSeveralCoresIsNeverTaken(t *testing.T) {
 func TestDetachedWorkRunsOnOnceItsTurnOrPlanHasEnded(t *testing.T) {
 	for _, ended := range []string{"turn", "plan"} {
 		plan, abandon := context.WithCancel(t.Context())
-		turn, err := Take(plan)
+		turn, err := Take(plan, 0)
 		if err != nil {
 			t.Fatal(err)
 		}
