@@ -34,7 +34,7 @@ func TimedRead(ctx context.Context, store string, read func() (time.Duration, er
 	switch {
 	case !isExtra:
 		if w, ok := ctx.Value(readWatchKey{}).(*readWatch); ok {
-			return w.read(store, read)
+			return w.read(ctx, store, read)
 		}
 		return untimed()
 	case s == nil:

@@ -19,7 +19,7 @@ const watchedOneIn = 16
 // Reads is what one baseline read.
 type Reads struct {
 	Stores []string
-	// Quickest has the quickest good read of each of those, or 0. It may be short.
+	// Quickest has the quickest read of each of those, or 0. It may be short.
 	Quickest []time.Duration
 	// Trips counts the reads that began while no other was open. Each may meet a plan's read anew.
 	Trips int
@@ -49,7 +49,7 @@ func watched[T any](ctx context.Context, c *Client, endpoint string, baseline fu
 	return baseline(context.WithValue(ctx, readWatchKey{}, w))
 }
 
-func (w *readWatch) read(store string, read func() (time.Duration, error)) error {
+func (w *readWatch) read(ctx context.Context, store string, read func() (time.Duration, error)) error {
 	w.mu.Lock()
 	if w.open++; w.open == 1 {
 		w.Trips++
@@ -63,7 +63,8 @@ func (w *readWatch) read(store string, read func() (time.Duration, error)) error
 	took, err := read()
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.open--; err == nil {
+	// An error may be the store's answer, as for a missing key. One that took no round trip only makes the limit stricter.
+	if w.open--; ctx.Err() == nil {
 		w.Quickest[i] = min(cmp.Or(w.Quickest[i], took), took)
 	}
 	return err

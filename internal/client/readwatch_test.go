@@ -9,13 +9,15 @@ import (
 	"github.com/lanternfeed/ebb/internal/control/meter"
 )
 
-func TestAWatchedBaselineReportsItsRoundTripsAndItsQuickestGoodRead(t *testing.T) {
+func TestAWatchedBaselineReportsItsRoundTripsAndItsQuickestRead(t *testing.T) {
 	c := &Client{meter: meter.NewClient(1)}
 	_, _ = watched(t.Context(), c, "home", func(ctx context.Context) (string, error) {
-		_ = TimedRead(ctx, "Rows", func() (time.Duration, error) { return 1, io.EOF })
+		ended, cancel := context.WithCancel(ctx)
+		cancel()
+		_ = TimedRead(ended, "Rows", func() (time.Duration, error) { return 1, ended.Err() })
 		_ = TimedRead(ctx, "users", func() (time.Duration, error) { return 2, nil })
 		return "", TimedRead(ctx, "Rows", func() (time.Duration, error) {
-			return 7, TimedRead(ctx, "Rows", func() (time.Duration, error) { return 5, nil }) // beside the other
+			return 7, TimedRead(ctx, "Rows", func() (time.Duration, error) { return 5, io.EOF }) // beside the other
 		})
 	})
 	relay := meter.NewMerger(1)
