@@ -38,10 +38,10 @@ func someMetadata(random *rand.Rand) metadata.MD {
 	return md
 }
 
-// authored is md without what a connection adds.
-func authored(md metadata.MD) metadata.MD {
+// authored is md without what a connection adds. Unlike md, it prints its values.
+func authored(md metadata.MD) map[string][]string {
 	md = md.Copy()
-	for _, key := range []string{":authority", "user-agent", "content-type", "grpc-accept-encoding"} {
+	for _, key := range []string{":authority", "user-agent", "content-type", "grpc-accept-encoding", "grpc-status-details-bin"} {
 		delete(md, key)
 	}
 	return md

@@ -6,6 +6,7 @@ import (
 	"compress/gzip"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"strconv"
 	"strings"
@@ -51,7 +52,7 @@ func packRequest(r *http.Request) (in *pb.TunnelRequest, askedForGzip bool, err 
 	}
 	in = &pb.TunnelRequest{
 		Method: r.Method, Target: r.URL.RequestURI(), Host: cmp.Or(r.Host, r.URL.Host),
-		Headers: packHeader(r.Header), Body: body, Trailers: packHeader(r.Trailer),
+		Headers: packHeader(sentHeader(r.Header)), Body: body, Trailers: packHeader(r.Trailer),
 	}
 	if _, set := r.Header["User-Agent"]; !set {
 		in.Headers = append(in.Headers, &pb.TunnelHeader{Name: "User-Agent", Value: []byte("Go-http-client/1.1")})
@@ -61,6 +62,18 @@ func packRequest(r *http.Request) (in *pb.TunnelRequest, askedForGzip bool, err 
 		in.Headers = append(in.Headers, &pb.TunnelHeader{Name: "Accept-Encoding", Value: []byte("gzip")})
 	}
 	return in, askedForGzip, nil
+}
+
+// sentHeader is as much of a request's header as net/http would send.
+func sentHeader(header http.Header) http.Header {
+	sent := maps.Clone(header)
+	for _, name := range []string{"Host", "Content-Length", "Transfer-Encoding", "Trailer", "User-Agent"} {
+		delete(sent, name)
+	}
+	if agent := header.Get("User-Agent"); agent != "" {
+		sent.Set("User-Agent", agent)
+	}
+	return sent
 }
 
 func unpackResponse(out *pb.TunnelResponse, r *http.Request, askedForGzip bool) (*http.Response, error) {

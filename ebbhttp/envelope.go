@@ -3,6 +3,7 @@ package ebbhttp
 import (
 	"errors"
 	"net/http"
+	"net/textproto"
 
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -17,7 +18,7 @@ func packHeader(header http.Header) []*pb.TunnelHeader {
 	packed := make([]*pb.TunnelHeader, 0, len(header))
 	for name, values := range header {
 		for _, value := range values {
-			packed = append(packed, &pb.TunnelHeader{Name: name, Value: []byte(value)})
+			packed = append(packed, &pb.TunnelHeader{Name: name, Value: []byte(textproto.TrimString(value))})
 		}
 	}
 	return packed

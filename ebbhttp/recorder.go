@@ -97,6 +97,9 @@ func (w *recorder) response() (*pb.TunnelResponse, error) {
 	if head || !w.mayHaveBody() {
 		trailer = nil
 	}
+	if w.status == http.StatusNotModified {
+		w.sent.Del("Content-Type")
+	}
 	w.setDefault("Date", time.Now().UTC().Format(http.TimeFormat))
 	if len(body) > 0 && w.sent.Get("Content-Encoding") == "" {
 		w.setDefault("Content-Type", http.DetectContentType(body))
