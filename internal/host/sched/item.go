@@ -17,7 +17,9 @@ type item struct {
 	lane     *lane
 	cost     time.Duration // as this host expects it
 	finishBy mono.Time
-	call     *capacity.Call // nil unless the Scheduler has a server
+	// abortedAt is when a job that had started was told to end.
+	abortedAt mono.Time
+	call      *capacity.Call // nil unless the Scheduler has a server
 
 	ran                              time.Duration
 	started, running, stuck, aborted bool

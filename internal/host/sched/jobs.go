@@ -95,6 +95,7 @@ func (s *Scheduler) abort(j *item) bool {
 		if !j.running {
 			s.pauses.gaveUp(s.usage.at, s.load.InFlight())
 		}
+		j.abortedAt = s.usage.at
 		s.fx.Abort(j.key)
 	}
 	j.aborted = true
