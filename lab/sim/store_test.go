@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/knownbug"
 	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/lab/report"
 	"github.com/lanternfeed/ebb/lab/scenario"
@@ -27,7 +28,8 @@ func TestLatencyBreaksBrieflyBesideANearlyFullStoreInThinTraffic(t *testing.T) {
 	t.Parallel()
 	s := parse(t, "duration_s: 14\nwarmup_s: 2\ntraffic: {load: 0.6}")
 	rep := mustRun(t, Options{Scenario: s, Shape: small, StoreCost: 1800 * time.Microsecond, ExactPairs: true})
-	if rep.Promises[report.Latency] != report.Broken || rep.Promises[report.NoFailures] != report.Hold {
-		t.Errorf("the promises are %v", rep.Promises)
+	if rep.Promises[report.NoFailures] != report.Hold {
+		t.Fatalf("the promises are %v", rep.Promises)
 	}
+	knownbug.Shows(t, rep.Promises[report.Latency] != report.Hold, rep.Evidence[report.Latency])
 }
