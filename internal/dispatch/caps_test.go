@@ -46,3 +46,15 @@ func TestEachCallIsPaidForAtTheRelayEvenIfItsGateRefusesIt(t *testing.T) {
 	r.expectNoJobs(reserved1)
 	r.expectNoJobs(reserved2)
 }
+
+type unleased struct{ unlimited }
+
+func (unleased) Begin(mono.Time, *pb.Order) pb.Verdict { return pb.Verdict_VERDICT_BUSY }
+
+func TestARelayWithNoLeaseDoesNotSendABookedPlanToItsSecondChoice(t *testing.T) {
+	r := newRig(t)
+	r.cfg.Quota = unleased{}
+	if r.ask(1, redis); r.about(1).GetVerdict() != pb.Verdict_VERDICT_NO_HOST {
+		t.Errorf("the client got %v", r.about(1))
+	}
+}

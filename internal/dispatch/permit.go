@@ -50,6 +50,9 @@ func (c *Cell) permit(o *order) pb.Verdict {
 	}
 	verdict := c.cfg.Quota.Begin(c.now, o.Order)
 	switch {
+	// An order that only asks is not refused here. Its client would take BUSY for a refusal that both arms get.
+	case verdict == pb.Verdict_VERDICT_BUSY && slices.ContainsFunc(o.Stages, func(st *pb.OrderStage) bool { return onShards(st) || st.SlowReadNs != 0 }):
+		return pb.Verdict_VERDICT_NO_HOST
 	case verdict != pb.Verdict_VERDICT_ADMITTED:
 	case !o.Awaits: // An SDK of 0.3 has started its plan already, and will not say when that returns.
 		c.cfg.Quota.End(c.now, o.Order)

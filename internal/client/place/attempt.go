@@ -209,7 +209,8 @@ func VetTime(d *choose.Decision, elapsed time.Duration) {
 func (a *Attempt) Follow(now mono.Time, c *choose.Chooser, in *choose.Input, rnd uint64, d *choose.Decision) (changed bool) {
 	cutoff := d.Cutoff
 	switch {
-	case a.Verdict == pb.Verdict_VERDICT_BUSY && d.Book != nil:
+	// Instead forgets the first draw, so it is only for refusals that held-out requests get too. Those never start.
+	case a.Verdict == pb.Verdict_VERDICT_BUSY && d.Book != nil && a.permit.started == 0:
 		*d = c.Instead(now, in, rnd, d)
 	case a.Verdict == pb.Verdict_VERDICT_STORE_BUSY && d.Book != nil:
 		if *d = c.Instead(now, in, rnd, d); d.Reason == choose.ShardBusy {
