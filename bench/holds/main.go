@@ -55,7 +55,7 @@ func (r *rival) Leave(now mono.Time, _ *room.Seat, _ time.Duration) {
 	r.open--
 }
 
-func (r *rival) Ahead() {}
+func (r *rival) Ahead(int) {}
 
 func (r *rival) Hold(now mono.Time, h *room.Hold) bool {
 	if r.advance(now); !r.mayHold() {

@@ -57,6 +57,7 @@ func Do[T any](ctx context.Context, c *Client, in choose.Input, arrived time.Tim
 	var extra *race[T]
 	if d.Plan != nil || d.Book != nil {
 		extra = startRace(ctx, c, &in, &d, start, plans)
+		extra.spare = seat.Spare
 		defer extra.end()
 	}
 

@@ -62,11 +62,11 @@ func (r *race[T]) takeRoom(hold context.Context, a *attempt, now mono.Time) (giv
 	remote, _ := r.ctx.(*Remote)
 	in := r.client.roomOf(remote)
 	if a.returned.Load() != 0 {
-		in.with((*room.Room).Ahead)
+		in.with(func(in *room.Room) { in.Ahead(r.spare) })
 		return hold.Done(), func() {}
 	}
 	hold, end := context.WithCancel(hold)
-	h, held := &room.Hold{Start: r.start, End: end}, false
+	h, held := &room.Hold{Start: r.start, Spare: r.spare, End: end}, false
 	if in.with(func(r *room.Room) { held = r.Hold(now, h) }); !held {
 		end()
 		return hold.Done(), end

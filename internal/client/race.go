@@ -20,6 +20,7 @@ type race[T any] struct {
 	client *Client
 	ctx    context.Context
 	start  mono.Time
+	spare  int         // as in room.Seat; only for the request's goroutine
 	shared atomic.Bool // as in extra.Mark
 
 	mu       sync.Mutex // guards the rest; taken before the route's

@@ -30,6 +30,9 @@ const (
 	provenGaps = 10
 	// Running means rest on about so many requests.
 	remembered = 32
+	// Requests that find more than mostSpare places are all alike.
+	// Fewer plans start once over bearableLoss of them are given up.
+	mostSpare, bearableLoss = 15, 0.5
 	// leastTried of the plans that cannot be waited for still start, to show whether they need it.
 	leastTried = 1.0 / 16
 )
@@ -49,6 +52,8 @@ type Room struct {
 	arrived mono.Time
 	// behind is the share of plans that outlast their baselines.
 	behind float64
+	// lost is the share of plans that are given up for want of room, by the places that were spare at their start.
+	lost [mostSpare + 1]float64
 
 	calls calls
 }
@@ -57,6 +62,8 @@ type Room struct {
 type Seat struct {
 	// Crowded is the chance that it must do without a plan.
 	Crowded float64
+	// Spare is how many more requests there was room for, or negative if it could not count on a hold.
+	Spare int
 	Call
 }
 
@@ -67,8 +74,9 @@ func (s *Seat) Tell(in *choose.Input) {
 
 // Hold is one reply's wait for its plan.
 type Hold struct {
-	// Start is the request's.
+	// Start and Spare are the request's.
 	Start mono.Time
+	Spare int
 	// End makes the reply leave. It is for whoever Enter returns the hold to.
 	End func()
 }
@@ -85,9 +93,13 @@ func (r *Room) Enter(now mono.Time, endpoint string, signs Signs) (seat Seat, en
 	r.open++
 	r.peak.note(now, r.open-r.ended-len(r.holds))
 	if seat.Call = r.calls.begin(now, endpoint, signs); seat.Partial || !r.mayHold() {
-		seat.Crowded = min(r.behind, 1-leastTried)
+		seat.Spare, seat.Crowded = -1, r.behind
+	} else { // The last places are of little use to a plan that outlasts many arrivals.
+		seat.Spare = min(r.spare(), mostSpare)
+		seat.Crowded = max(r.lost[seat.Spare]-bearableLoss, 0) / (1 - bearableLoss)
 	}
-	if last := len(r.holds) - 1; last >= 0 && r.full() { // Its plan has done the least.
+	seat.Crowded = min(seat.Crowded, 1-leastTried)
+	if last := len(r.holds) - 1; last >= 0 && r.spare() < 0 { // Its plan has done the least.
 		end, r.ended = r.holds[last], r.ended+1
 		r.holds = slices.Delete(r.holds, last, last+1)
 	}
@@ -102,12 +114,22 @@ func (r *Room) Leave(now mono.Time, seat *Seat, held time.Duration) {
 }
 
 // Ahead notes that a plan has finished before its baseline.
-func (r *Room) Ahead() { r.behind -= r.behind / remembered }
+func (r *Room) Ahead(spare int) {
+	r.behind -= r.behind / remembered
+	r.learn(spare, 0)
+}
+
+func (r *Room) learn(spare int, lost float64) {
+	if spare >= 0 {
+		r.lost[spare] += (lost - r.lost[spare]) / remembered
+	}
+}
 
 // Hold reports whether a reply may wait for its plan. If so, Unhold is due, however the wait ends.
 func (r *Room) Hold(now mono.Time, h *Hold) bool {
 	r.advance(now)
 	if r.behind += (1 - r.behind) / remembered; !r.mayHold() {
+		r.learn(h.Spare, 1)
 		return false
 	}
 	i := len(r.holds)
@@ -123,17 +145,20 @@ func (r *Room) Unhold(now mono.Time, h *Hold) {
 	r.advance(now)
 	if i := slices.Index(r.holds, h); i >= 0 {
 		r.holds = slices.Delete(r.holds, i, i+1)
+		r.learn(h.Spare, 0)
 	} else {
+		r.learn(h.Spare, 1)
 		r.ended--
 	}
 }
 
-func (r *Room) mayHold() bool { return r.credit >= 0 && !r.full() }
+func (r *Room) mayHold() bool { return r.credit >= 0 && r.spare() >= 0 }
 
-// full leaves places under the peak for requests that arrive together, before a reply can make way.
-func (r *Room) full() bool {
+// spare is how many more requests there may be while replies are held.
+// It leaves places under the peak for requests that arrive together, before a reply can make way.
+func (r *Room) spare() int {
 	most := max(r.peak.present, r.peak.former, 1)
-	return r.open-r.ended > most-int(math.Sqrt(float64(most-1)))
+	return most - int(math.Sqrt(float64(most-1))) - (r.open - r.ended)
 }
 
 // advance accounts for the time since the last event. Time only repays a debt: credit that was saved up would be spent in one long queue.

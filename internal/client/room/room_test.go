@@ -19,7 +19,7 @@ func TestHoldsNeitherShedNorQueueRequests(t *testing.T) {
 		"no limit":                  {roomtest.Service{PerSecond: 20, Processes: 1, Places: 1000, Plan: plan}, 0.9},
 		"a limit that sheds":        {roomtest.Service{PerSecond: 400, Processes: 1, Places: 24, Sheds: true, Plan: plan}, 0.5},
 		"one that baseline reaches": {roomtest.Service{PerSecond: 130, Processes: 1, Places: 8, Sheds: true, Plan: plan}, 0.3},
-		"half-busy threads":         {roomtest.Service{PerSecond: 80, Processes: 1, Places: 4, Plan: plan}, 0.2},
+		"half-busy threads":         {roomtest.Service{PerSecond: 80, Processes: 1, Places: 4, Plan: plan}, 0.15},
 		"half-busy single workers":  {roomtest.Service{PerSecond: 80, Processes: 4, Places: 1, Plan: plan}, 0.05},
 		"nearly full workers":       {roomtest.Service{PerSecond: 270, Processes: 8, Places: 1, Plan: plan}, 0.01},
 		"plans that need no hold":   {roomtest.Service{PerSecond: 270, Processes: 8, Places: 1, Plan: time.Millisecond}, 0.99},
@@ -31,5 +31,12 @@ func TestHoldsNeitherShedNorQueueRequests(t *testing.T) {
 		if with.P99 > without.P99*11/10 || with.Refused > 1.05*without.Refused || with.Enhanced < c.leastEnhanced {
 			t.Errorf("%s: baseline was harmed, or too few plans were served", name)
 		}
+	}
+}
+
+func TestFewPlansStartOnlyToLoseTheirPlace(t *testing.T) {
+	o := roomtest.Service{PerSecond: 100, Processes: 1, Places: 1000, Plan: 300 * time.Millisecond}.Run(1, newRoom)
+	if o.Wasted > 0.33 || o.Enhanced < 0.07 {
+		t.Errorf("got %+v", o)
 	}
 }

@@ -16,7 +16,7 @@ import (
 type Rule interface {
 	Enter(mono.Time, string, room.Signs) (room.Seat, *room.Hold)
 	Leave(mono.Time, *room.Seat, time.Duration)
-	Ahead()
+	Ahead(spare int)
 	Hold(mono.Time, *room.Hold) bool
 	Unhold(mono.Time, *room.Hold)
 }
@@ -125,17 +125,17 @@ func (r *run) serve(p *process, q request) {
 		case q.luck < seat.Crowded:
 			reply()
 		case r.Plan <= q.baseline:
-			p.Ahead()
+			p.Ahead(seat.Spare)
 			r.Enhanced += 1.0 / requests
 			reply()
 		default:
-			r.hold(p, q, reply)
+			r.hold(p, q, seat.Spare, reply)
 		}
 	})
 }
 
-func (r *run) hold(p *process, q request, reply func()) {
-	h, over := &room.Hold{Start: r.now.Add(-q.baseline)}, false
+func (r *run) hold(p *process, q request, spare int, reply func()) {
+	h, over := &room.Hold{Start: r.now.Add(-q.baseline), Spare: spare}, false
 	end := func(as *float64) {
 		if !over {
 			over, *as = true, *as+1.0/requests
