@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/base/netpoll"
 	"github.com/lanternfeed/ebb/internal/base/owncpu"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -43,7 +44,6 @@ type Turn struct {
 	mu            sync.Mutex
 	began, looked mono.Time
 	paused        time.Duration
-	wasFull       bool
 	samples       [2]metrics.Sample
 }
 
@@ -82,12 +82,15 @@ func (t *Turn) Yield(ctx context.Context) error {
 	if now.Sub(t.looked) < lookEvery {
 		return ctx.Err()
 	}
-	// A goroutine whose socket is ready is counted only once a core polls for it. So with every core
-	// in use at two looks in a row, the turn naps though nothing is known to wait.
+	// A goroutine whose socket is ready is counted only once a core polls for it. A nap would
+	// bring that about too, but lasts a millisecond in a process that has nothing else to do.
 	over := t.overbooked()
-	gives := over > 0 || over == 0 && t.wasFull
-	t.wasFull, t.looked = over == 0 && !gives, now
-	for ; gives && ctx.Err() == nil && t.stage.Err() == nil; gives = t.overbooked() > 0 {
+	if t.looked = now; over == 0 {
+		netpoll.Poll(now, lookEvery)
+		netpoll.Await()
+		over, t.looked = t.overbooked(), mono.Quick()
+	}
+	for ; over > 0 && ctx.Err() == nil && t.stage.Err() == nil; over = t.overbooked() {
 		time.Sleep(nap)
 		t.looked = mono.Quick()
 	}

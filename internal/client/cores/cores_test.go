@@ -91,3 +91,27 @@ func TestDetachedWorkRunsOnOnceItsTurnOrPlanHasEnded(t *testing.T) {
 		baseline.Wait()
 	}
 }
+
+func TestAStageOnTheOnlyCoreDoesNotSleepWhileNothingElseWantsIt(t *testing.T) {
+	slots() // It keeps its first size.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	turn, err := Take(t.Context(), 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer turn.End()
+	quick := 0
+	for range 200 {
+		began := time.Now()
+		for range 4 {
+			turn.looked = turn.looked.Add(-time.Second)
+			_ = turn.Yield(t.Context())
+		}
+		if time.Since(began) < time.Millisecond {
+			quick++
+		}
+	}
+	if quick < 50 { // A busy machine may delay many.
+		t.Errorf("only %d of 200 runs of four looks at the scheduler had no sleep", quick)
+	}
+}
