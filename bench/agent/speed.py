@@ -98,7 +98,7 @@ def decisions(sessions: int = 32, seconds: float = 3) -> None:
         for key, _ in ready.select():
             shadow += b"shadow" in key.data.recv(4096)
             made += 1
-            end = _wire.end(open_ids.get(key.fd, 0), _wire.SERVED_BASELINE, 1, 0.01 + made % 100 / 1e4, 0, ())
+            end = _wire.end(open_ids.get(key.fd, 0), _wire.SERVED_BASELINE, 1, 0.01 + made % 100 / 1e4, 0, {})
             key.data.send(end + _wire.begin(made, ebb.Request(endpoint="busy", user=made), 0, NAMES[:1]))
             open_ids[key.fd] = made
     each = (agent_cpu() - cpu) / made

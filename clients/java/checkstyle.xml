@@ -14,6 +14,8 @@
     <module name="ParameterName"/>
     <module name="LocalVariableName"/>
     <module name="TypeName"/>
+    <!-- A monitor can deadlock a service on virtual threads. Use Mutex. -->
+    <module name="IllegalToken"><property name="tokens" value="LITERAL_SYNCHRONIZED"/></module>
     <module name="NeedBraces"/>
     <module name="OneStatementPerLine"/>
     <module name="MultipleVariableDeclarations"/>

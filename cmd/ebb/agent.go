@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternfeed/ebb"
 	"github.com/lanternfeed/ebb/internal/client/agent"
+	"github.com/lanternfeed/ebb/internal/wire/identity"
 )
 
 type agentCmd struct {
@@ -31,6 +32,7 @@ func (c *agentCmd) Run(ctx context.Context, out *console) error {
 	return s.run(ctx, out, func(client *ebb.Client) sidecarService {
 		a := agent.New(client, slog.Default())
 		a.Traces = traces
+		a.Cluster, _ = identity.Parse(c.Cluster) // The client has checked it.
 		return sidecarService{drain: a.Drain, serve: func(ctx context.Context) error {
 			defer a.Close()
 			return serveHTTP(ctx, a.Server(l), l)

@@ -571,6 +571,16 @@ def test_an_endpoint_counts_as_its_text(client):
     assert client.do(ebb.Request(endpoint=["home"]), lambda: "base", {}).value == "base"
 
 
+def test_a_dict_that_is_filled_again_changes_no_earlier_requests_plan(agent, client, meanwhile):
+    plans, filled = {"heavy": lambda: "own"}, threading.Event()
+    result = meanwhile(client.do, ebb.Request(), lambda: (plans.update(heavy=lambda: "other"), filled.set()), plans)
+    filled.wait(PATIENCE)
+    request = agent.start_plan()
+    agent.expect(_wire.RETURN)
+    agent.result(request, "enhanced")
+    assert result.result().value == "own"
+
+
 def test_a_member_of_an_enum_counts_as_the_value_that_it_equals():
     name, number = enum.Enum("Name", {"A": "a"}, type=str).A, enum.Enum("Number", {"ONE": 1}, type=int).ONE
 

@@ -111,6 +111,19 @@ def test_foreign_tokens_hold_up_no_others(ledger):
     assert recorder.close() and acknowledged == 1
 
 
+def test_outcomes_that_the_ledger_never_takes_make_room_for_new_ones(ledger, monkeypatch):
+    monkeypatch.setattr(_sender, "MOST_WAITING", 3 * outcomes.BATCH)
+    ledger.foreign.update(foreign := [f"foreign{i}" for i in range(3 * outcomes.BATCH)])
+    recorder = Outcomes(ledger.url)
+    for token in foreign:
+        recorder.record(token, 1)
+    until(lambda: foreign[-1] in ledger.tokens)
+    recorder.record("own", 1)
+    until(lambda: recorder.acknowledged)
+    ledger.foreign.clear()
+    assert not recorder.close() and recorder.dropped == 1
+
+
 def test_a_backlog_waits_for_its_time_for_new_outcomes_or_for_close(ledger, monkeypatch):
     recorder, batch, tokens = Outcomes(ledger.url), outcomes.BATCH, map(str, itertools.count())
     changed = recorder._sender.get()._changed

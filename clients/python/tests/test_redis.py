@@ -41,7 +41,8 @@ def play(agent):
         assert f.integer() > 0 and not f.text()
     agent.expect(_wire.RETURN)
     agent.result(request, "enhanced")
-    assert agent.expect(_wire.END)[1]._data.endswith(_wire.texts(["features"]))
+    end = agent.expect(_wire.END)[1]._data
+    assert end[:-8].endswith(_wire.texts(["features"]) + _wire.integer(1) + _wire.length(1)) and any(end[-8:])
 
 
 def test_with_threads(agent, client, meanwhile, options):
@@ -69,6 +70,33 @@ def test_with_asyncio(agent, meanwhile, options):
     played = meanwhile(lambda: (agent.accept(), play(agent)))
     assert asyncio.run(main()).value == [b"a", b"b", 1]
     played.result()
+
+
+def test_commands_that_baseline_shares_are_made_after_their_plan_has_ended(agent, meanwhile, options):
+    store = ebb.redis.store("features", lambda: redis.asyncio.Redis(**options))
+
+    async def main():
+        began, ended, shared = asyncio.Event(), asyncio.Event(), []
+
+        async def fill():
+            began.set()
+            await ended.wait()
+            script = store.register_script("return 'only shared'")
+            return [await store.echo("a"), *await store.pipeline().echo("b").execute(), await script()]
+
+        async def plan():
+            shared.append(asyncio.create_task(fill()))
+            await asyncio.shield(shared[0])
+
+        async with ebb.aio.Client(agent.address) as client, store:
+            await client.wait_for_agent(PATIENCE)
+            await client.do(ebb.Request(), began.wait, {"heavy": plan})
+            ended.set()
+            await asyncio.sleep(0)
+            return await shared[0]
+
+    meanwhile(lambda: (agent.accept(), agent.start_plan(max_wait=0.001)))
+    assert asyncio.run(main()) == [b"a", b"b", b"only shared"]
 
 
 def test_a_subscription_fails_a_plan_that_catches_the_error(agent, client, meanwhile, options):

@@ -17,26 +17,34 @@ import (
 
 	"github.com/lanternfeed/ebb"
 	"github.com/lanternfeed/ebb/internal/base/wait"
+	"github.com/lanternfeed/ebb/internal/wire/identity"
 	"github.com/lanternfeed/ebb/transport"
 )
 
 // protocol is what a connection is upgraded to.
 const protocol = "ebb/1"
 
-const drainPoll = 50 * time.Millisecond
+const (
+	drainPoll = 50 * time.Millisecond
+	// senderLasts is how long after its last batch a sender with no session is taken to be running.
+	senderLasts = 10 * time.Minute
+)
 
 // Agent serves any number of processes.
 type Agent struct {
 	// Traces, if set before the Agent serves, gets a span for each request.
 	Traces trace.TracerProvider
+	// Cluster, if set likewise, refuses outcomes that are meant for another.
+	Cluster identity.ID
 
 	client *ebb.Client
 	log    *slog.Logger
 	ctx    context.Context
 	cancel context.CancelFunc
 
-	busy     atomic.Int64 // counts sessions, and batches of outcomes that are under way
-	scopes   sync.Map     // of *scope, by id
+	busy     atomic.Int64              // counts sessions, and batches of outcomes that are under way
+	lastPost atomic.Pointer[time.Time] // of a sender with no session
+	scopes   sync.Map                  // of *scope, by id
 	patience patience
 	costs    planCosts
 }
@@ -50,10 +58,19 @@ func New(client *ebb.Client, log *slog.Logger) *Agent {
 
 // Drain stops extra work, and returns when every process has ended its session and the ledger has their outcomes, or ctx ends.
 // An agent is told to stop together with its application, whose last outcomes are still to come.
+// Nothing shows the end of a sender that has no session, so that one gets all of the time.
 func (a *Agent) Drain(ctx context.Context) {
 	a.client.SetOff(true)
-	for a.busy.Load() > 0 && wait.Sleep(ctx, drainPoll) {
+	for a.inUse() && wait.Sleep(ctx, drainPoll) {
 	}
+}
+
+func (a *Agent) inUse() bool {
+	if a.busy.Load() > 0 {
+		return true
+	}
+	last := a.lastPost.Load()
+	return last != nil && time.Since(*last) < senderLasts
 }
 
 // Close ends every session. Their processes serve baseline until they reach another agent.

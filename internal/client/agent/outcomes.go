@@ -31,6 +31,13 @@ func (a *Agent) outcomeHandler(record func(context.Context, string, string, floa
 	return func(w http.ResponseWriter, r *http.Request) {
 		a.busy.Add(1)
 		defer a.busy.Add(-1)
+		if r.Header.Get("Ebb-Session") == "" {
+			a.lastPost.Store(new(time.Now()))
+		}
+		if err := a.Cluster.Accept(r.Header.Get("Ebb-Cluster")); err != nil && a.Cluster.Known() {
+			ledgerclient.Defer(w, err)
+			return
+		}
 		handler.ServeHTTP(w, r)
 	}
 }

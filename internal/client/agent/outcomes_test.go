@@ -18,6 +18,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/control/peer"
 	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
 	"github.com/lanternfeed/ebb/internal/value/token"
+	"github.com/lanternfeed/ebb/internal/wire/identity"
 )
 
 func post(ctx context.Context, to http.Handler, outcomes ...string) *httptest.ResponseRecorder {
@@ -113,6 +114,40 @@ func TestAnOutcomeThatItsSenderRepeatsIsNotCountedAsDropped(t *testing.T) {
 	for dropped, tok := range []string{signed, "refused for good"} {
 		if w := post(t.Context(), handler, fmt.Sprintf(`{"token": %q, "outcome": 1}`, tok)); sdk.Stats().DroppedRecords != uint64(dropped) {
 			t.Errorf("the answer is %s, and %d count as dropped", w.Body, sdk.Stats().DroppedRecords)
+		}
+	}
+}
+
+func postWith(a *Agent, header, value string) (status int) {
+	return post(context.Background(), http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		r.Header.Set(header, value)
+		a.outcomeHandler(func(context.Context, string, string, float64) error { return nil })(w, r)
+	}), `{"token": "x", "outcome": 1}`).Code
+}
+
+func TestADrainGivesAllItsTimeToASenderWithNoSession(t *testing.T) {
+	for session, want := range map[string]time.Duration{"": 25 * time.Second, "1": 0} {
+		synctest.Test(t, func(t *testing.T) {
+			a, began := New(nil, slog.Default()), time.Now()
+			defer a.Close()
+			postWith(a, "Ebb-Session", session)
+			limit, cancel := context.WithTimeout(t.Context(), 25*time.Second)
+			defer cancel()
+			if a.Drain(limit); time.Since(began) != want {
+				t.Errorf("with the session %q it took %v", session, time.Since(began))
+			}
+		})
+	}
+}
+
+func TestOutcomesForAnotherClusterAreRefused(t *testing.T) {
+	const own, other = "c1-1111111111111111-l1-1111111111111111", "c1-2222222222222222-l1-2222222222222222"
+	a := New(nil, slog.Default())
+	defer a.Close()
+	a.Cluster = must(identity.Parse(own))
+	for stated, want := range map[string]int{"": http.StatusOK, own: http.StatusOK, other: http.StatusServiceUnavailable} {
+		if got := postWith(a, "Ebb-Cluster", stated); got != want {
+			t.Errorf("a batch for %q gets %d", stated, got)
 		}
 	}
 }

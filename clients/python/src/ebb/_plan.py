@@ -130,7 +130,7 @@ class Scope:
 
     @contextmanager
     def local(self, stage: str) -> Iterator[None]:
-        with self.step() as ident:
+        with self.step(even_late=self.may_serve_baseline()) as ident:
             fields = _wire.integer(self.id) + _wire.integer(_wire.LOCAL_STAGE) + _wire.text(stage)
             self.run.session.send(_wire.frame(_wire.WORK, ident, fields))
             with self._reported(ident, lambda: cpu_time() - self.paused_cpu):
@@ -180,6 +180,11 @@ class Scope:
             finally:
                 run.exchanges.discard(exchange)
                 run.session.listeners.pop(ident, None)
+
+    def may_serve_baseline(self) -> bool:
+        """Reports whether the present work must get no error of Ebb's, since baseline may be waiting for it."""
+        hand = in_hand.get(self.hand)
+        return hand.may_be_shared() or (hand.is_background() and not self.run.time_left())
 
     def should_pause(self) -> bool:
         if not self.run.time_left() and not in_hand.get(self.hand).may_be_shared():
@@ -276,7 +281,6 @@ def call_body(stage: str, method: str, metadata: Metadata | None, message: bytes
 
 
 current: ContextVar[Scope | None] = ContextVar("ebb_scope", default=None)
-baseline_stores: ContextVar[set[str] | None] = ContextVar("ebb_stores", default=None)
 
 
 def scope_for(what: str) -> Scope:
@@ -290,14 +294,6 @@ def time_left() -> float | None:
     """Returns the seconds until the plan's cutoff, or None outside a plan."""
     scope = current.get()
     return None if scope is None else scope.run.time_left()
-
-
-def reader(store: str) -> Scope | None:
-    """Returns the scope that is about to read a store. Outside a plan, it notes that baseline reads it."""
-    scope = current.get()
-    if scope is None and (stores := baseline_stores.get()) is not None:
-        stores.add(store)
-    return scope
 
 
 @contextmanager

@@ -8,7 +8,8 @@ from collections.abc import Callable, Mapping
 from typing import Generic, NamedTuple, TypeVar
 
 from . import _wire
-from ._plan import Run, Scope, baseline_stores, current
+from ._plan import Run, Scope, current
+from ._read import BaselineReads, baseline_reads
 from ._session import Session
 from ._types import Explanation, PlanError, Request, Result
 from .outcomes._guest import log
@@ -48,7 +49,7 @@ class Race(Generic[T, P]):
         self._run: Run | None = None
         self._values: dict[Run, T] = {}
         self._error: BaseException | None = None
-        self._stores: set[str] = set()
+        self._reads = BaselineReads()
         self._over = self._told_done = False
         self._start = self._baseline_done = now
         self.wake: Callable[[], object] | None = None
@@ -64,6 +65,7 @@ class Race(Generic[T, P]):
         try:
             start = now if self._request.start is None else self._request.start
             self._endpoint = _wire.name_of(self._request.endpoint)
+            self._plans = dict(self._plans)  # The caller may fill its own again for another request.
             frame = _wire.begin(self._id, self._request, now - start, self._plans)
         except (TypeError, ValueError, AttributeError, OverflowError, struct.error) as error:
             self._word, self._error = _Word(0, "excluded"), error
@@ -115,12 +117,12 @@ class Race(Generic[T, P]):
             scope.returned(error)
 
     def __enter__(self) -> None:
-        self._outer = baseline_stores.set(self._stores)
+        self._outer = baseline_reads.set(self._reads)
 
     def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
         self._baseline_done = time.monotonic()
         if kind is not GeneratorExit:  # A coroutine that is collected has left its context.
-            baseline_stores.reset(self._outer)
+            baseline_reads.reset(self._outer)
         if kind is not None:
             self._end(_wire.BASELINE_FAILED, 0)
 
@@ -177,8 +179,8 @@ class Race(Generic[T, P]):
         self._over, session = True, self._session
         if session is None:
             return
-        took = self._baseline_done - self._start
-        session.unsent.append(_wire.end(self._id, served, token_number, took, self._held(), self._stores.copy()))
+        took, quickest, trips = self._baseline_done - self._start, self._reads.quickest.copy(), self._reads.trips
+        session.unsent.append(_wire.end(self._id, served, token_number, took, self._held(), quickest, trips))
         session.listeners.pop(self._id, None)
         if self._word.cutoff:  # Extra work goes on until the agent hears.
             session.flush()

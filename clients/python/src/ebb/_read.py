@@ -1,11 +1,39 @@
 """One read of a store, for threads and for asyncio."""
 
 import contextlib
-from collections.abc import Callable
+import time
+from collections.abc import Callable, Iterator
+from contextvars import ContextVar
 
 from ._hand import in_hand
 from ._plan import Scope, Turn, current
 from ._types import PlanEnded, PlanError
+
+
+class BaselineReads:
+    """How one baseline has read stores. Plans' reads are held to that."""
+
+    def __init__(self) -> None:
+        self.quickest: dict[str, int] = {}  # the nanoseconds of each store's quickest good read, or 0
+        self.trips = 0  # the reads that began while no other was open
+        self.open = 0
+
+
+baseline_reads: ContextVar[BaselineReads | None] = ContextVar("ebb_reads", default=None)
+
+
+@contextlib.contextmanager
+def for_baseline(store: str) -> Iterator[None]:
+    reads, began = baseline_reads.get() or BaselineReads(), time.monotonic_ns()
+    reads.quickest.setdefault(store, 0)
+    reads.trips += not reads.open
+    reads.open += 1
+    try:
+        yield
+    finally:
+        reads.open -= 1
+    took = time.monotonic_ns() - began
+    reads.quickest[store] = min(reads.quickest[store] or took, took)
 
 
 class Read(contextlib.ExitStack):
@@ -28,7 +56,7 @@ class Read(contextlib.ExitStack):
         try:
             self._turn = self.enter_context(self._scope.turn(self._store, self._wake))
         except PlanEnded:
-            if not hand.may_be_shared() and not hand.is_background():
+            if not self._scope.may_serve_baseline():
                 raise
         run.on_join.add(self._wake_for_baseline)
         self.callback(run.on_join.discard, self._wake_for_baseline)

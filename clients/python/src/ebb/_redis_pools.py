@@ -3,6 +3,7 @@
 import copy
 import inspect
 from collections.abc import Callable
+from contextlib import nullcontext, suppress
 from typing import Any, Protocol, TypeVar
 
 from ._plan import current
@@ -29,7 +30,7 @@ class _Nodes(Protocol):
 
 def refuse_plans(what: str) -> None:
     if scope := current.get():
-        with scope.step():
+        with suppress(PlanError) if scope.may_serve_baseline() else nullcontext(), scope.step():
             raise PlanError(f"ebb: a plan cannot use {what}, but only commands and pipelines of the store's client")
 
 
@@ -75,7 +76,7 @@ def guard(client: object, for_plans: bool, is_async: bool) -> None:
 
 def _has_ended() -> bool:
     scope = current.get()
-    return scope is not None and not scope.run.time_left()
+    return scope is not None and not scope.run.time_left() and not scope.may_serve_baseline()
 
 
 def _guarded(admit: Callable[[], None], get_connection: Method, release: Method) -> Method:

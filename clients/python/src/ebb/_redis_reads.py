@@ -32,7 +32,7 @@ def as_read(store: str, round_trip: Method) -> Method:
 def as_async_read(store: str, round_trip: Method) -> Method:
     def begin(*args: object, **options: object) -> object:
         # The step begins now, so that it counts even if it is cancelled before its first turn.
-        step = scope.step(scope.begin()) if (scope := current.get()) else nullcontext()
+        step = scope.step(scope.begin(), even_late=True) if (scope := current.get()) else nullcontext()
 
         async def timed() -> object:
             trip = _Trip(args)
@@ -79,7 +79,7 @@ class _Trip:
                 self._returned = each
                 raise each
         if owed and (steps := owed.get(_invocation(self._args))):
-            with scope.step(steps.pop()):
+            with scope.step(steps.pop(), even_late=True):
                 pass
 
     @contextmanager

@@ -16,9 +16,9 @@ from typing import Any, Concatenate, ParamSpec, TypeVar
 
 from . import _cpu, _greenlets, _wire, _workers
 from ._channel import Channel, Method
-from ._plan import Exchange, Metadata, Part, Scope, current, reader, scope_for
+from ._plan import Exchange, Metadata, Part, Scope, current, scope_for
 from ._race import Race
-from ._read import Read
+from ._read import Read, for_baseline
 from ._session import LINGER, REDIAL, SILENCE, Outage, Session, disown_inherited
 from ._types import PlanError, Request, Result
 from ._workers import Signal
@@ -127,7 +127,7 @@ class _Keeper:
                 outage.note(error)
             else:
                 outage.told = False
-                self._outcomes.send_saved()
+                self._outcomes.note_session()
                 self._watch(session)
             time.sleep(max(next_try - time.monotonic(), 0))
 
@@ -278,8 +278,9 @@ def _in_parts(most: int, code: Callable[[Part], T]) -> list[T]:
 @contextlib.contextmanager
 def read(store: str) -> Iterator[None]:
     """Wraps one round trip to a store. A plan first waits for its turn. Wrap baseline's reads too."""
-    if (scope := reader(store)) is None:
-        yield
+    if (scope := current.get()) is None:
+        with for_baseline(store):
+            yield
         return
     signal = Signal()
     with Read(scope, store, signal.set) as reading:

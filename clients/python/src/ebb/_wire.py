@@ -6,7 +6,7 @@ import math
 import os
 import struct
 import traceback
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from urllib.parse import urlsplit
 
 from ._types import Request
@@ -25,6 +25,7 @@ _FLOAT = struct.Struct("<d")
 _BEGIN = struct.Struct("<qqdq")
 _END = struct.Struct("<qqqq")
 _EMPTY = _LENGTH.pack(0)
+_NO_READS = _EMPTY + _INT.pack(0) + _EMPTY
 
 GREETING = b"GET /v1/session HTTP/1.1\r\nHost: localhost\r\nConnection: Upgrade\r\nUpgrade: ebb/1\r\n\r\n"
 
@@ -117,8 +118,13 @@ def begin(ident: int, r: Request, age: float, plans: Collection[str]) -> bytes:
     return frame(BEGIN, ident, body)
 
 
-def end(ident: int, served: int, token_number: int, took: float, held: float, stores: Collection[str]) -> bytes:
-    return frame(END, ident, _END.pack(served, token_number, int(took * 1e9), int(held * 1e9)) + texts(stores))
+def end(
+    ident: int, served: int, token_number: int, took: float, held: float, quickest: Mapping[str, int], trips: int = 0
+) -> bytes:
+    reads = _NO_READS
+    if quickest:
+        reads = texts(quickest) + integer(trips) + items([integer(each) for each in quickest.values()])
+    return frame(END, ident, _END.pack(served, token_number, int(took * 1e9), int(held * 1e9)) + reads)
 
 
 class Fields:

@@ -11,9 +11,9 @@ from typing import Any, Concatenate, ParamSpec, TypeVar
 
 from . import _cpu, _tasks, _wire
 from ._channel import Channel, Method
-from ._plan import Metadata, Part, Run, Scope, current, reader, scope_for
+from ._plan import Metadata, Part, Run, Scope, current, scope_for
 from ._race import Race
-from ._read import Read
+from ._read import Read, for_baseline
 from ._session import LINGER, REDIAL, SILENCE, Outage, Session
 from ._types import PlanEnded, Request, Result
 from .outcomes import AgentOutcomes
@@ -128,7 +128,7 @@ class _Keeper:
                 outage.note(error)
             else:
                 outage.told = False
-                self._outcomes.send_saved()
+                self._outcomes.note_session()
                 await self._watch(session)
             await asyncio.sleep(REDIAL)
 
@@ -348,8 +348,9 @@ async def _in_parts(most: int, code: Callable[[Part], Awaitable[T]]) -> list[T]:
 @contextlib.asynccontextmanager
 async def read(store: str) -> AsyncIterator[None]:
     """Wraps one round trip to a store. A plan first waits for its turn. Wrap baseline's reads too."""
-    if (scope := reader(store)) is None:
-        yield
+    if (scope := current.get()) is None:
+        with for_baseline(store):
+            yield
         return
     signal = _Signal()
     with Read(scope, store, signal.set) as reading:

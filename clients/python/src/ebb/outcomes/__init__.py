@@ -76,6 +76,10 @@ class AgentOutcomes(Outcomes):
 
     _AFTER_EXIT = 0.1
 
+    def note_session(self) -> None:
+        self._sender.get().has_session = True
+        self.send_saved()
+
 
 def token_key(token: str | None) -> str:
     """Returns the key of a token's row in the ledger's export, for joins with your own logs. It is empty for none."""

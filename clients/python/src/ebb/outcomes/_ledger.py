@@ -32,9 +32,11 @@ class Ledger:
         if cluster := os.environ.get("EBB_CLUSTER", "").strip():
             self._headers["Ebb-Cluster"] = cluster
 
-    def send(self, batch: list[Outcome], timeout: float) -> Answer:
+    def send(self, batch: list[Outcome], timeout: float, *, has_session: bool) -> Answer:
+        """An agent that is told to stop awaits a sender with no session for as long as it may."""
+        headers = self._headers | ({"Ebb-Session": "1"} if has_session else {})
         try:
-            refusals = json.loads(self._post(batch, timeout))["refused"]
+            refusals = json.loads(self._post(batch, headers, timeout))["refused"]
             again = [range(len(batch))[refusal["index"]] for refusal in refusals if refusal.get("retry")]
             if refusals:
                 log(logging.ERROR, "ebb: the ledger refused %d outcomes: %s", len(refusals), refusals[0]["error"])
@@ -43,13 +45,13 @@ class Ledger:
             return Answer(list(range(len(batch))))
         return Answer(again, len(batch) - len(refusals), len(refusals) - len(again))
 
-    def _post(self, batch: list[Outcome], timeout: float) -> bytes:
+    def _post(self, batch: list[Outcome], headers: dict[str, str], timeout: float) -> bytes:
         connection = http.client.HTTPConnection(self._url.netloc, timeout=timeout)
         if self._tls:
             connection = http.client.HTTPSConnection(self._url.netloc, timeout=timeout, context=self._tls.current())
         with contextlib.closing(connection):
             body = b'{"outcomes":[%b]}' % b",".join(map(Outcome.json, batch))
-            connection.request("POST", self._url.path, body, self._headers)
+            connection.request("POST", self._url.path, body, headers)
             reply = connection.getresponse()
             text = reply.read()
         if reply.status != http.client.OK:

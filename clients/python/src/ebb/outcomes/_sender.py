@@ -25,7 +25,7 @@ _DISK_WITHIN = 1.0  # seconds after which sending, closing and ending go on with
 class Sender:
     def __init__(self, ledger: Ledger, folder: Folder) -> None:
         self.acknowledged = self.refused = self.dropped = 0
-        self._ledger = ledger
+        self._ledger, self.has_session = ledger, False
         # A caller takes the lock itself: a signal's handler that raises can leave a Condition's held.
         self._lock = threading.RLock()
         self._changed = threading.Condition(self._lock)
@@ -50,7 +50,10 @@ class Sender:
                 self.dropped += 1
                 if self.dropped % BATCH == 1:
                     self._log_dropped()
-                return
+                if not self._again:
+                    return
+                # The ledger may never take this one, as when its cluster is gone.
+                self._waiting.pop(self._again.popleft()[1].key, None)
             self._new.append(outcome)
             self._waiting[outcome.key] = outcome
         self._spool.keep(outcome)
@@ -137,7 +140,7 @@ class Sender:
         backlog = False
         while self._waiting and (left := give_up - time.monotonic()) > 0:
             batch = self._take_batch(backlog=backlog)
-            again = set(self._send(batch, min(left, ANSWER_WITHIN)) if batch else ())
+            again = set(self._send(batch, min(left, ANSWER_WITHIN), self.has_session) if batch else ())
             backlog, due = len(batch) == BATCH, time.monotonic() + _RETRY
             with self._lock:
                 for place, outcome in enumerate(batch):
@@ -148,11 +151,13 @@ class Sender:
                 self._changed.notify_all()
                 if not self._waiting:
                     self._hurry_until = 0.0
-            if again and len(again) == len(batch):
-                time.sleep(min(_RETRY, left))
+                if again and len(again) == len(batch):
+                    self._changed.wait_for(lambda: len(self._new) >= BATCH, min(_RETRY, left))
 
-    def _send(self, batch: list[Outcome], timeout: float = ANSWER_WITHIN) -> list[int]:
-        answer = self._ledger.send([self._leftovers.first_value(outcome) for outcome in batch], timeout)
+    def _send(self, batch: list[Outcome], timeout: float = ANSWER_WITHIN, has_session: bool = True) -> list[int]:
+        answer = self._ledger.send(
+            [self._leftovers.first_value(outcome) for outcome in batch], timeout, has_session=has_session
+        )
         with self._lock:
             self.acknowledged += answer.acknowledged
             self.refused += answer.refused

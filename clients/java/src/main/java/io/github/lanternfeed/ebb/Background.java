@@ -28,8 +28,9 @@ final class Background {
 
   private Background() {}
 
+  /** It inherits no thread-locals, which would be those of whichever request happened to need it first. */
   static Thread thread(String name, Runnable code) {
-    Thread thread = new Thread(code, name);
+    Thread thread = new Thread(null, code, name, 0, false);
     thread.setDaemon(true);
     return thread;
   }

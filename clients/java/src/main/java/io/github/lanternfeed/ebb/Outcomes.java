@@ -36,8 +36,9 @@ final class Outcomes {
   private final Spool spool;
   private final Leftovers leftovers;
   private final Thread atExit = new Thread(this::hurryAtExit, "ebb-exit");
+  private final Mutex mutex = new Mutex();
 
-  // These are guarded by this. One that is to be sent again never holds up a new one.
+  // These are guarded by the mutex. One that is to be sent again never holds up a new one.
   private final Deque<Outcome> fresh = new ArrayDeque<>();
   private final Deque<Outcome> again = new ArrayDeque<>();
   private long retryDue = System.nanoTime();
@@ -45,7 +46,7 @@ final class Outcomes {
   private int sinceBatch;
   private int flushing;
   private boolean sending;
-  private boolean closed;
+  private volatile boolean closed;
 
   Outcomes(Agent agent, SpoolFolder folder) {
     this.agent = agent;
@@ -62,23 +63,26 @@ final class Outcomes {
       return;
     }
     Outcome outcome = Outcome.of(token, name, value);
-    if (enqueue(outcome)) {
+    if (mutex.get(() -> enqueue(outcome))) {
       spool.keep(outcome);
     }
   }
 
-  private synchronized boolean enqueue(Outcome outcome) {
+  private boolean enqueue(Outcome outcome) {
     if (waiting.containsKey(outcome.key())) {
       return false;
     }
     if (++sinceBatch == EARN_A_BATCH) {
-      notifyAll();
+      mutex.signal();
     }
     if (waiting.size() >= MOST_WAITING) {
       if (dropped++ % BATCH == 0) {
         logDropped();
       }
-      return false;
+      if (again.isEmpty()) {
+        return false;
+      }
+      waiting.remove(again.remove().key()); // The ledger may never take it, as when its cluster is gone.
     }
     waiting.put(outcome.key(), outcome);
     fresh.add(outcome);
@@ -98,31 +102,22 @@ final class Outcomes {
     leftovers.lookSoon();
   }
 
-  synchronized boolean flush(Duration timeout) throws InterruptedException {
-    flushing++;
-    notifyAll();
+  boolean flush(Duration timeout) throws InterruptedException {
+    mutex.run(() -> flushing++);
+    mutex.signal();
     try {
-      await(waiting::isEmpty, timeout.toNanos());
+      mutex.await(waiting::isEmpty, timeout.toNanos());
     } finally {
-      flushing--;
+      mutex.run(() -> flushing--);
     }
     return waiting.isEmpty() && dropped == 0;
-  }
-
-  private synchronized void await(BooleanSupplier condition, long nanos) throws InterruptedException {
-    long until = System.nanoTime() + nanos;
-    while (!condition.getAsBoolean() && until - System.nanoTime() > 0) {
-      TimeUnit.NANOSECONDS.timedWait(this, until - System.nanoTime());
-    }
   }
 
   void close() throws InterruptedException {
     try {
       awaitLedger(Duration.ofSeconds(10));
     } finally {
-      synchronized (this) {
-        closed = true;
-      }
+      closed = true;
       leftovers.close();
       spool.release();
       reportWhatIsLeft();
@@ -136,9 +131,7 @@ final class Outcomes {
 
   /** The spool may end with the container. This ends nothing, since other hooks may still be finishing requests. */
   private void hurryAtExit() {
-    synchronized (this) {
-      flushing++;
-    }
+    mutex.run(() -> flushing++);
     try {
       awaitLedger(Duration.ofSeconds(1));
     } catch (InterruptedException hurried) {
@@ -169,34 +162,42 @@ final class Outcomes {
   private void sendAll() {
     try {
       leftovers.awaitKnown(DISK_WITHIN);
-      boolean backlog = false;
-      while (keepsSending()) {
-        List<Outcome> batch = takeBatch(backlog);
+      BooleanSupplier isDue = this::isNewBatchDue;
+      while (mutex.get(this::keepsSending)) {
+        mutex.await(isDue, GATHER);
+        List<Outcome> batch = mutex.get(this::takeBatch);
         List<Outcome> left = batch.isEmpty() ? batch : send(batch);
-        settle(batch, left);
-        backlog = batch.size() == BATCH;
+        mutex.run(() -> settle(batch, left));
+        isDue = batch.size() == BATCH ? this::isBacklogDue : this::isNewBatchDue;
         if (!left.isEmpty() && left.size() == batch.size()) {
-          TimeUnit.NANOSECONDS.sleep(RETRY);
+          mutex.await(() -> fresh.size() >= BATCH, RETRY);
         }
       }
     } catch (InterruptedException unloading) {
-      stopSending();
+      mutex.run(this::stopSending);
     }
   }
 
   /** A closed client tries each outcome once, and leaves the rest to others. */
-  private synchronized boolean keepsSending() {
+  private boolean keepsSending() {
     sending = !fresh.isEmpty() || !closed && !again.isEmpty();
     return sending;
   }
 
-  private synchronized void stopSending() {
+  private void stopSending() {
     sending = false;
   }
 
-  /** Lets a batch fill, and spaces those of a backlog so that it does not crowd out baseline. */
-  private synchronized List<Outcome> takeBatch(boolean backlog) throws InterruptedException {
-    await(() -> backlog ? flushing > 0 || sinceBatch >= EARN_A_BATCH : flushing > 0 && !fresh.isEmpty(), GATHER);
+  private boolean isNewBatchDue() {
+    return fresh.size() >= (flushing > 0 ? 1 : BATCH);
+  }
+
+  /** The batches of a backlog are spaced, so that it does not crowd out baseline, unless someone waits for it. */
+  private boolean isBacklogDue() {
+    return flushing > 0 || sinceBatch >= EARN_A_BATCH;
+  }
+
+  private List<Outcome> takeBatch() {
     sinceBatch = 0;
     List<Outcome> batch = new ArrayList<>();
     while (batch.size() < BATCH && !fresh.isEmpty()) {
@@ -208,20 +209,20 @@ final class Outcomes {
     return batch;
   }
 
-  private synchronized void settle(List<Outcome> batch, List<Outcome> left) {
+  private void settle(List<Outcome> batch, List<Outcome> left) {
     if (again.addAll(left)) {
       retryDue = System.nanoTime() + RETRY;
     }
     Set<Outcome> unanswered = new HashSet<>(left);
     batch.stream().filter(outcome -> !unanswered.contains(outcome)).forEach(outcome -> waiting.remove(outcome.key()));
-    notifyAll();
+    mutex.signal();
   }
 
   /** Returns the outcomes to send again. That is safe: an outcome counts once. */
   private List<Outcome> send(List<Outcome> outcomes) {
     List<String> objects = outcomes.stream().map(leftovers::firstValue).map(Outcome::json).toList();
     HttpRequest.Builder request = HttpRequest.newBuilder().timeout(Duration.ofSeconds(15))
-        .header("Content-Type", "application/json")
+        .header("Content-Type", "application/json").header("Ebb-Session", "1")
         .POST(HttpRequest.BodyPublishers.ofString("{\"outcomes\":[" + String.join(",", objects) + "]}"));
     try {
       HttpResponse<byte[]> answer = agent.send("/v1/outcomes", request);

@@ -1,6 +1,7 @@
 package io.github.lanternfeed.ebb;
 
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -16,10 +17,11 @@ final class Race<T> implements Session.Listener {
   private static final int SERVED_PLAN = 1;
   private static final int BASELINE_FAILED = 2;
 
-  private final Map<String, Plan<T>> plans;
+  private final Mutex mutex = new Mutex();
   private final CompletableFuture<Result<T>> reply = new CompletableFuture<>();
 
   // These are set before the agent is told. The session stays null if it is not.
+  private Map<String, Plan<T>> plans;
   private Session session;
   private long id;
   private long start = System.nanoTime();
@@ -27,7 +29,7 @@ final class Race<T> implements Session.Listener {
   private String endpoint;
   private List<String> stores;
 
-  // The rest is guarded by this. First comes what to reply with if no more is heard.
+  // The rest is guarded by the mutex. First comes what to reply with if no more is heard.
   private int words;
   private boolean settled;
   private String reason = "no_agent";
@@ -62,7 +64,7 @@ final class Race<T> implements Session.Listener {
       begin(current, request);
     }
     Background.attempt(baseline).whenComplete(this::endBaseline);
-    reply.whenComplete((result, failure) -> abandon());
+    reply.whenComplete((result, failure) -> mutex.run(this::abandon));
     return reply;
   }
 
@@ -75,6 +77,7 @@ final class Race<T> implements Session.Listener {
       deadline = request.deadlineNanos();
       endpoint = request.endpoint();
       stores = request.stores();
+      plans = new LinkedHashMap<>(plans); // The caller may fill its map again for the next request.
       frame = request.begin(id, now - start, plans.keySet());
     } catch (RuntimeException badField) {
       reason = "excluded";
@@ -90,17 +93,16 @@ final class Race<T> implements Session.Listener {
 
   private void endBaseline(T value, Throwable failure) {
     if (failure != null) {
-      abandon();
+      mutex.run(this::abandon);
       reply.completeExceptionally(failure);
       return;
     }
-    Result<T> result;
-    synchronized (this) {
+    Result<T> result = mutex.get(() -> {
       baselineEnded = true;
       baselineEnd = System.nanoTime();
       baselineValue = value;
-      result = resultIfDue();
-    }
+      return resultIfDue();
+    });
     if (result != null) {
       reply.complete(result);
     }
@@ -109,10 +111,10 @@ final class Race<T> implements Session.Listener {
   @Override
   public void hear(Fields frame) {
     switch (frame.kind()) {
-      case Frame.HOLD -> hold(frame);
+      case Frame.HOLD -> mutex.run(() -> hold(frame));
       case Frame.RUN -> startPlan(frame.integer(), frame.text());
-      case Frame.RESULT -> settle(frame);
-      case Frame.TRAIL -> noteTrail(frame);
+      case Frame.RESULT -> mutex.run(() -> settle(frame));
+      case Frame.TRAIL -> mutex.run(() -> noteTrail(frame));
       default -> { }
     }
     replyIfDue();
@@ -120,11 +122,11 @@ final class Race<T> implements Session.Listener {
 
   @Override
   public void lose() {
-    cancelPlan();
+    mutex.run(this::cancelPlan);
     replyIfDue();
   }
 
-  private synchronized void hold(Fields frame) {
+  private void hold(Fields frame) {
     cancelPlan();
     words++;
     reason = "late";
@@ -137,12 +139,12 @@ final class Race<T> implements Session.Listener {
     chance = frame.number();
   }
 
-  private synchronized void noteTrail(Fields frame) {
+  private void noteTrail(Fields frame) {
     queued = frame.integer();
     hosts = frame.text();
   }
 
-  private synchronized void settle(Fields frame) {
+  private void settle(Fields frame) {
     words++;
     settled = true;
     reason = frame.text();
@@ -161,39 +163,38 @@ final class Race<T> implements Session.Listener {
   }
 
   private void startPlan(long scope, String name) {
-    Run started;
-    synchronized (this) {
-      started = new Run(session, scope, start + cutoff);
-      run = started;
+    Run started = mutex.get(() -> {
+      run = new Run(session, scope, start + cutoff);
       if (over) {
         cancelPlan();
       }
-    }
+      return run;
+    });
     Plan<T> plan = whole -> Objects.requireNonNull(plans.get(name).run(whole), "ebb: the plan returned null");
-    new Scope(started, scope, 0, 1, "").start(plan, value -> keep(started, value));
+    new Scope(started, scope, 0, 1, "").start(plan, value -> mutex.run(() -> keep(started, value)));
   }
 
-  private synchronized void keep(Run from, T value) {
+  private void keep(Run from, T value) {
     if (from == run) {
       planValue = value;
     }
   }
 
-  private synchronized void cancelPlan() {
+  private void cancelPlan() {
     if (run != null) {
       run.cancel();
     }
   }
 
   private void replyIfDue() {
-    Result<T> result = resultIfDue();
+    Result<T> result = mutex.get(this::resultIfDue);
     if (result != null) {
       Background.deliver(() -> reply.complete(result));
     }
   }
 
   /** Ends the request if it may wait no longer. Otherwise it returns null, and is called again in time. */
-  private synchronized Result<T> resultIfDue() {
+  private Result<T> resultIfDue() {
     if (over || !baselineEnded) {
       return null;
     }
@@ -238,7 +239,7 @@ final class Race<T> implements Session.Listener {
   }
 
   /** Ends a request whose baseline has failed, or whose caller has stopped waiting. */
-  private synchronized void abandon() {
+  private void abandon() {
     if (!over) {
       end(baselineEnded ? SERVED_BASELINE : BASELINE_FAILED, 0);
     }
@@ -260,7 +261,8 @@ final class Race<T> implements Session.Listener {
     if (session != null) {
       long took = (baselineEnded ? baselineEnd : System.nanoTime()) - start;
       Frame frame = new Frame(Frame.END, id).integer(served).integer(tokenNumber);
-      session.send(frame.integer(took).integer(held()).texts(stores));
+      frame.integer(took).integer(held()).texts(stores.stream().distinct().toList());
+      session.send(frame.integer(stores.size()).count(0));
       session.forget(id);
       cancelPlan();
     }

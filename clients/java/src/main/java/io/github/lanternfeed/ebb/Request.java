@@ -56,7 +56,7 @@ public final class Request {
     return this;
   }
 
-  /** Names the stores that baseline reads, so that plans' reads of them are held to this endpoint's latency. */
+  /** Names the store of each round trip that baseline makes, so that plans' reads are held to its latency. */
   public Request reads(String... storeNames) {
     stores = Arrays.asList(storeNames.clone());
     return this;

@@ -16,6 +16,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
@@ -150,6 +151,24 @@ final class ClientTest {
     begin(ClientTest::call);
     startPlan(Duration.ofMillis(500), Duration.ZERO);
     check(expect(Frame.RETURN).integer(), 7L);
+  }
+
+  void testAMapThatIsFilledAgainChangesNoEarlierRequestsPlan() throws Exception {
+    CompletableFuture<String> ran = new CompletableFuture<>();
+    Map<String, Plan<String>> plans = new HashMap<>(Map.of("heavy", scope -> "" + ran.complete("own")));
+    client.run(new Request("home"), () -> baseline, plans);
+    plans.put("heavy", scope -> "" + ran.complete("another's"));
+    request = expect(Frame.BEGIN).integer();
+    startPlan(PATIENCE, Duration.ZERO);
+    check(await(ran), "own");
+  }
+
+  void testTheClientsThreadsInheritNoThreadLocals() throws Exception {
+    ThreadLocal<String> user = new InheritableThreadLocal<>();
+    user.set("first");
+    FutureTask<String> seen = new FutureTask<>(() -> "" + user.get());
+    Background.thread("test", seen).start();
+    check(await(seen), "null");
   }
 
   void testARunInsideAPlanIsExcluded() throws Exception {

@@ -9,6 +9,7 @@ import java.lang.reflect.Method;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
@@ -84,6 +85,20 @@ final class OutcomesTest {
     expect(one("t"));
     outcomes.add("t", "", 2);
     expect(one("t"));
+  }
+
+  void testOutcomesThatTheLedgerNeverTakesMakeRoomForNewOnes() throws Exception {
+    start(Collections.nCopies(2 * Outcomes.MOST_WAITING / Outcomes.BATCH, "foreign").toArray(String[]::new));
+    for (int token = 0; token < Outcomes.MOST_WAITING; token++) {
+      outcomes.add("t" + token, "", 1);
+    }
+    bodies.take();
+    bodies.take();
+    outcomes.add("own", "", 1);
+    long giveUp = System.nanoTime() + 3 * PATIENCE.toNanos();
+    while (!bodies.poll(PATIENCE.toSeconds(), TimeUnit.SECONDS).contains("own")) {
+      check(giveUp - System.nanoTime() > 0, true);
+    }
   }
 
   void testADamagedOrCutLineCostsOnlyItself() throws Exception {
