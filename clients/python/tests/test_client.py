@@ -163,6 +163,10 @@ def test_a_plan_that_stops_waiting_for_a_part_is_unfinished(agent, meanwhile):
     assert run_under_asyncio(agent, meanwhile, plan).integer() == 1
 
 
+def since_3_12(case):
+    return pytest.param(case, marks=pytest.mark.skipif(sys.version_info < (3, 12), reason="before 3.12"))
+
+
 async def a_step():
     with ebb.local("here"):
         await asyncio.sleep(0)
@@ -206,8 +210,8 @@ def test_a_step_counts_only_if_every_task_between_it_and_the_plan_is_taken(agent
 @pytest.mark.parametrize(
     "start",
     [
-        lambda code: asyncio.create_task(code, context=contextvars.copy_context()),
-        lambda code: asyncio.create_task(code, context=asyncio.current_task().get_context()),
+        since_3_12(lambda code: asyncio.create_task(code, context=contextvars.copy_context())),
+        since_3_12(lambda code: asyncio.create_task(code, context=asyncio.current_task().get_context())),
         asyncio.Task,
         asyncio.gather,
         lambda code: asyncio.gather(asyncio.gather(code), asyncio.sleep(0)),
@@ -352,6 +356,34 @@ def test_a_batcher_that_a_plan_has_started_goes_on_reading_for_baseline(agent, m
         assert await batchers[0] == "features"
 
     meanwhile(agent.accept)
+    asyncio.run(main())
+
+
+@pytest.mark.xfail(strict=True, raises=ebb.CallError, reason="journal/bugs/bug-shared-read-fails-baseline.md")
+def test_a_batchers_read_that_is_refused_while_its_plan_runs_is_made(agent, meanwhile):
+    async def main():
+        client, for_baseline, batchers = ebb.aio.Client(agent.address), asyncio.Future(), []
+
+        async def batcher():
+            try:
+                for_baseline.set_result(await a_read())
+            except ebb.CallError as error:
+                for_baseline.set_exception(error)
+
+        async def plan():
+            batchers.append(asyncio.create_task(batcher()))
+            await asyncio.Future()
+
+        await client.wait_for_agent(PATIENCE)
+        await client.do(ebb.Request(), lambda: for_baseline, {"heavy": plan})
+
+    def refuse():
+        agent.accept()
+        agent.start_plan(max_wait=0.001)
+        agent.send(_wire.REPLY, agent.expect(_wire.WORK)[0], 8, "busy", b"")
+
+    agent.gives_turns = False
+    meanwhile(refuse)
     asyncio.run(main())
 
 

@@ -302,6 +302,14 @@ def test_a_bad_disk_holds_up_neither_record_nor_sending_and_is_used_again(ledger
     await_empty(spool)
 
 
+def test_a_slow_disk_soon_holds_up_no_record(ledger, monkeypatch):
+    monkeypatch.setattr(_folder.File, "append", lambda *_: time.sleep(0.03))
+    recorder, began = Outcomes(ledger.url), time.monotonic()
+    for token in range(1000):
+        recorder.record(str(token), 1)
+    assert time.monotonic() - began < PATIENCE / 2 and recorder.close()
+
+
 def test_the_spool_does_not_grow_with_what_the_ledger_has_answered(ledger):
     ledger.foreign.add("0")
     recorder = Outcomes(ledger.url)

@@ -13,7 +13,7 @@ from collections.abc import Callable
 from typing import Protocol
 
 from . import _wire
-from .outcomes._guest import log
+from .outcomes._guest import let_go, log
 
 SILENCE = 2.0  # seconds after which an agent that has not answered is given up
 REDIAL = 0.25  # seconds between tries to connect
@@ -118,7 +118,9 @@ class Session:
         except BlockingIOError:
             pass
         except BaseException as error:
-            self.end()
+            self._shut_down()
+            let_go(self._reading)
+            self.retire()
             if not _is_the_sockets(error):
                 raise
 

@@ -58,13 +58,16 @@ def log(level: int, message: str, *values: object) -> None:
         lock.acquire(timeout=0.1)  # A log that hangs must not hold up a fork, or another thread, for long.
         _logger.log(level, message, *values, stacklevel=2)
     finally:
-        _let_go()
+        let_go(lock)
 
 
-def _let_go() -> None:
-    with contextlib.suppress(RuntimeError):  # It was not had in time.
-        _logging.get().release()
+def let_go(lock: threading.RLock) -> None:
+    """Releases a lock if this thread has it. Since Python 3.14, a handler that raises can leave `with lock` held."""
+    with contextlib.suppress(RuntimeError):
+        lock.release()
 
 
 if hasattr(os, "register_at_fork"):
-    os.register_at_fork(before=lambda: _logging.get().acquire(timeout=1), after_in_parent=_let_go)
+    os.register_at_fork(
+        before=lambda: _logging.get().acquire(timeout=1), after_in_parent=lambda: let_go(_logging.get())
+    )

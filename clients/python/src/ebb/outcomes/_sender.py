@@ -8,7 +8,7 @@ import weakref
 from collections import deque
 
 from ._folder import Folder
-from ._guest import log, start
+from ._guest import let_go, log, start
 from ._ledger import ANSWER_WITHIN, Ledger
 from ._leftovers import BATCH, Leftovers
 from ._outcome import Outcome
@@ -40,27 +40,36 @@ class Sender:
         self._looking, self._look_now = threading.Lock(), threading.Event()
 
     def record(self, outcome: Outcome) -> None:
-        with self._lock:
-            if outcome.key in self._waiting:
-                return
-            self._since_batch += 1
-            if self._since_batch == _EARN_A_BATCH:
-                self._changed.notify_all()
-            if len(self._waiting) >= MOST_WAITING:
-                self.dropped += 1
-                if self.dropped % BATCH == 1:
-                    self._log_dropped()
-                if not self._again:
+        try:
+            with self._lock:
+                if not self._admit(outcome):
                     return
-                # The ledger may never take this one, as when its cluster is gone.
-                self._waiting.pop(self._again.popleft()[1].key, None)
-            self._new.append(outcome)
-            self._waiting[outcome.key] = outcome
+        except BaseException:
+            let_go(self._lock)
+            raise
         self._spool.keep(outcome)
         if not self._sending.locked():
             if not self._looking.locked():
                 self.look_for_leftovers()
             start("ebb-outcomes", self._send_all)  # If it cannot, the next record or the exit sends it.
+
+    def _admit(self, outcome: Outcome) -> bool:
+        if outcome.key in self._waiting:
+            return False
+        self._since_batch += 1
+        if self._since_batch == _EARN_A_BATCH:
+            self._changed.notify_all()
+        if len(self._waiting) >= MOST_WAITING:
+            self.dropped += 1
+            if self.dropped % BATCH == 1:
+                self._log_dropped()
+            if not self._again:
+                return False
+            # The ledger may never take this one, as when its cluster is gone.
+            self._waiting.pop(self._again.popleft()[1].key, None)
+        self._new.append(outcome)
+        self._waiting[outcome.key] = outcome
+        return True
 
     def _log_dropped(self) -> None:
         log(logging.ERROR, "ebb: %d outcomes were dropped, since %d awaited the ledger", self.dropped, MOST_WAITING)

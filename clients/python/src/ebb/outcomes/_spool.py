@@ -36,12 +36,13 @@ class Spool:
         """Returns once the kernel has an outcome that waits, or when that takes too long."""
         began = time.monotonic()
         written = self._submit(outcome.line())
-        if self._overdue.locked():
-            return
         credit = min(self._credit + (began - self._credited) * _CREDIT_A_SECOND, _MOST_CREDIT)
-        if not written.acquire(timeout=min(_USUAL_WAIT + max(credit, 0), _LONGEST_WAIT)):
+        if credit <= 0 or self._overdue.locked():
+            return
+        if not written.acquire(timeout=_LONGEST_WAIT):
             self._overdue = written
-        self._credit, self._credited = max(credit - max(time.monotonic() - began - _USUAL_WAIT, 0), 0), began
+        waited = min(time.monotonic() - began, _LONGEST_WAIT)
+        self._credit, self._credited = credit - max(waited - _USUAL_WAIT, 0), began
 
     def settle(self, timeout: float) -> str:
         """Brings the file up to date, and returns its path. That is empty if there is none with all that waits."""

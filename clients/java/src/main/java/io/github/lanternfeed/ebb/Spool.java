@@ -64,16 +64,17 @@ final class Spool {
   /** Returns once the kernel has an outcome that waits, or when that takes too long. */
   void keep(Outcome outcome) {
     CountDownLatch written = submit(outcome.line());
-    if (overdue.getCount() > 0) {
-      return;
-    }
     long began = System.nanoTime();
     long allowed = Math.min(credit + (began - credited) / TIME_PER_CREDIT, MOST_CREDIT);
-    if (!await(written, Math.min(USUAL_WAIT + Math.max(allowed, 0), LONGEST_WAIT))) {
+    if (allowed <= 0 || overdue.getCount() > 0) {
+      return;
+    }
+    if (!await(written, LONGEST_WAIT)) {
       overdue = written;
     }
+    long waited = Math.min(System.nanoTime() - began, LONGEST_WAIT);
     credited = began;
-    credit = Math.max(allowed - Math.max(System.nanoTime() - began - USUAL_WAIT, 0), 0);
+    credit = allowed - Math.max(waited - USUAL_WAIT, 0);
   }
 
   /** Brings the file up to date, and returns it if it has all that waits. */

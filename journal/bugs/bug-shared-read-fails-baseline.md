@@ -1,0 +1,13 @@
+# A read that baseline shared with a plan failed with Ebb's error
+
+**Found by:** A tester, which is a model.
+
+**How it showed:** 25 of 11,150 requests failed, and with a frozen agent some hung.
+
+**Cause:** A task that a plan starts is the plan's, so its read awaited a turn and ended with the plan.
+
+**Fix:** Every way of awaiting a task adds a callback, so Ebb sees a shield, and sees baseline join. Such a task's read still asks for its turn, but stops waiting when baseline joins, and is made even if refused. The plan fails instead. A task that the plan never awaited, such as a batcher, reads as baseline once the plan is over.
+
+One gap is left: a batcher's read that is awaiting its turn as the plan ends. Nothing tells it from a task that the plan had yet to await, and making all of those would flood a store just when it is slow. Unlike Go's, these reads are not rationed to 1% of starts.
+
+**Tests:** `test_a_read_that_baseline_shares_neither_waits_for_ebb_nor_gets_its_error`, `test_a_batcher_that_a_plan_has_started_goes_on_reading_for_baseline` and `test_commands_that_baseline_shares_are_made_after_their_plan_has_ended`. `test_a_batchers_read_that_is_refused_while_its_plan_runs_is_made` is expected to fail.

@@ -1,0 +1,40 @@
+# Python and Java spool each outcome as it is recorded
+
+## The problem
+
+An outcome must outlive `os._exit` on the next line, so `record` cannot return before the kernel has it. And `record` must not hold a request on a disk that hangs, so it cannot write by itself.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Save at the exit, or hand over to the agent | What 0.4 did. uvicorn, `os._exit` and a default SIGTERM run no hook, and the agent has only its memory. |
+| Write on the caller's thread | Not built. A hung disk holds that request, or a whole event loop, for ever. |
+| Store into a mapped file | Not built. A page fault on a hung disk would hold Python's whole interpreter, and a full disk can raise SIGBUS. |
+| A writer thread that nobody waits for | Not built. It loses the last outcomes before `os._exit`. |
+| **A writer thread, and a bounded wait for it** | Chosen. |
+
+A wait lasts 50 ms at most, and after one that ran out nobody waits until that write is done. Waits beyond 1 ms share 250 ms of credit, which returns at 1% of the time. With none left nobody waits.
+
+The first version always waited its 1 ms. Beside a Python thread that computes, that gave up the interpreter for 5.4 ms in every `record`.
+
+A process has one locked file. It is written anew when most of it has been answered, and deleted when all has. Taking other processes' files into one's own was rejected: each recycled worker would copy the whole backlog.
+
+## Cost
+
+`bench/agent/record.py`, twice each, on four cores that ran other tests too. Times are in µs for one `record`.
+
+| | 0.4, median | 0.4, p99 | Now, median | Now, p99 |
+|---|---|---|---|---|
+| Java | 8 to 12 | 75 to 91 | 124 to 133 | 381 to 2,498 |
+| Python | 8 to 15 | 44 to 47 | 113 to 132 | 257 to 1,391 |
+| Python, beside a thread that computes | 33 to 51 | 97 to 113 | 75 to 81 | 15,707 to 16,509 |
+
+The last p99 is the credit being spent, in a run of 500 calls. The ledger gets the same batches as before, and after a sudden end some duplicates.
+
+## What can still be lost
+
+- Outcomes that are neither written nor sent when a process ends suddenly, while `record` has stopped waiting.
+- What the machine had not written when it crashed. Files are not synced.
+- A spool that ends with its container.
+- Outcomes past 100,000 for a process, which are counted and logged.
