@@ -1,12 +1,12 @@
 package policy
 
 import (
+	"math"
 	"slices"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/control/cells"
 	"github.com/lanternfeed/ebb/internal/control/market"
-	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
 // Portion is what one service may have of the things that it shares with others, each from 0 to 1.
@@ -35,8 +35,13 @@ func (b *Brain) SetPortion(p Portion) {
 	b.portion, b.traffic.room, b.traffic.countsUntimed = p, int(sampleSize*p.Sample), len(p.Of) > 0
 }
 
-// Rate is the requests a second that the service is offered.
-func (b *Brain) Rate() float64 { return b.traffic.rate() }
+// Rate is the requests a second for which the service may want extra work.
+func (b *Brain) Rate() float64 {
+	if b.traffic.wantsNothing() {
+		return 0
+	}
+	return b.traffic.rate()
+}
 
 func orWhole[K comparable](parts map[K]float64, key K) float64 {
 	if part, ok := parts[key]; ok {
@@ -52,14 +57,19 @@ func (b *Brain) clear(now mono.Time, whole []float64, limits market.Limits) {
 		limits.Caps[k] *= orWhole(b.portion.Of, Shared{Cap: c.Name})
 	}
 	for i, p := range b.plans {
-		limits.Attempts[i] = min(limits.Attempts[i], b.limitedTo(p))
+		if most := b.limitedTo(p); !math.IsInf(most, 1) {
+			limits.Attempts[i], limits.Strict = min(limits.Attempts[i], most), limits.Strict|1<<i
+		}
+		if len(b.portion.Of) > 0 || b.limited() { // Otherwise it takes nothing that is another's, and dispatchers sort it out.
+			limits.Overruns[i] = p.overrun()
+		}
 	}
 	zones, lots := b.rationed(whole, b.zoneAllows)
 	b.market.Clear(now, zones, limits)
 	if b.unlimited = b.market.Zones(); b.limited() {
 		b.unlimited, _ = b.rationed(whole, b.liftsLimit)
 	}
-	if len(b.portion.Of) == 0 {
+	if b.out.Uses = nil; len(b.portion.Of) == 0 || b.traffic.wantsNothing() {
 		return
 	}
 	b.out.Uses = map[Shared]map[cells.Site]Use{}
@@ -71,42 +81,4 @@ func (b *Brain) clear(now mono.Time, whole []float64, limits market.Limits) {
 	for k, c := range b.caps {
 		b.out.Uses[Shared{Cap: c.Name}] = map[cells.Site]Use{{}: {Wants: ratio(b.market.WantedOfCap(k), wholeCaps[k]), Size: 1}}
 	}
-}
-
-// Belongings are what must follow a plan from one service to another: what it has cost, and where it was withdrawn.
-type Belongings struct {
-	Accounts    []*pb.SavedPlan
-	Withdrawals []*pb.SavedWithdrawal
-}
-
-// Release gives up the belongings of the plans that are another service's.
-func (b *Brain) Release(foreign func(plan string) bool) (gone Belongings) {
-	b.accounts = slices.DeleteFunc(b.accounts, func(a *account) bool {
-		if foreign(a.name) {
-			gone.Accounts = append(gone.Accounts, accounts{a}.save()...)
-		}
-		return foreign(a.name)
-	})
-	for _, w := range b.values.withdrawn.save(b.plans) {
-		if foreign(w.Plan) {
-			gone.Withdrawals = append(gone.Withdrawals, w)
-			delete(b.values.withdrawn, keyOf(w))
-		}
-	}
-	return gone
-}
-
-// Adopt takes what another service has released, after SetConfig has given it those plans.
-func (b *Brain) Adopt(more Belongings) {
-	for _, moved := range restoreAccounts(more.Accounts) {
-		if i := slices.IndexFunc(b.accounts, func(a *account) bool { return a.is(moved.name, moved.version) }); i >= 0 {
-			*b.accounts[i] = *moved
-		} else if len(b.accounts) < maxAccounts {
-			b.accounts = append(b.accounts, moved)
-		}
-	}
-	for _, p := range b.plans {
-		p.Name = p.name
-	}
-	b.Inherit(more.Withdrawals)
 }
