@@ -66,7 +66,12 @@ type pool struct {
 	shards     map[string]*resource // the live ones
 	shardNames []string             // sorted
 
+	// surplusShare is the part of the gates' time that was not core time, when this leader or an earlier one last saw them work.
+	surplusShare float64
+
 	store storeState
+	// queued is the part of a store's windows that is room to wait, and not to be served.
+	queued float64
 	// elapsed is the time that the recent use of a pool with no gates was gathered in.
 	elapsed float64
 
@@ -168,6 +173,9 @@ func (p *pool) learn(elapsed time.Duration, r *pb.PoolReport) {
 	p.elapsed = p.elapsed*keep + elapsed.Seconds()
 	p.fade(keep)
 	p.add(r.GetGates().GetUse())
+	if r.GetGates().GetUse().GetTotal() > 0 && p.extra > 0 {
+		p.surplusShare = ratio(p.surplus, p.total)
+	}
 	p.latest.fade(fade(elapsed, step))
 	p.latest.add(r.GetGates().GetUse())
 	for _, s := range p.shards {
@@ -204,14 +212,14 @@ func (p *pool) booking(limit float64) float64 {
 	booking := p.share * overbookReserved
 	switch {
 	case p.Store: // Its share and the limit also shorten how long a read may take.
-		return overbookStore * min(p.share, limit)
+		booking = p.share * overbookStore
 	case p.Opportunistic:
 		booking = p.share * overbookOpportunistic
 	case p.Sharded:
 		booking = p.share * overbookSharded
 	}
 	if limit < 1 {
-		return min(booking, limit)
+		return min(booking, limit*(1-p.queued))
 	}
 	return booking
 }
