@@ -128,7 +128,7 @@ func (c *Client) vet(d *choose.Decision) {
 	if c.Off() {
 		d.Plan, d.Book, d.Reason = nil, nil, choose.Off
 	} else if c.script.Stub == nil {
-		place.Vet(d, c.route.current.Load())
+		place.Vet(mono.Quick(), d, c.route.current.Load())
 	}
 }
 

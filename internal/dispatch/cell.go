@@ -92,6 +92,8 @@ type Client struct {
 	held    int
 	trip    mono.Trip
 	names   lanewire.HostNames
+	// congestion is what its latest order showed.
+	congestion time.Duration
 
 	harm       *harm                  // its service's
 	complaints map[string]*complaints // by plan
@@ -197,6 +199,7 @@ func (c *Cell) FromClient(now mono.Time, client *Client, m *pb.FromClient) {
 
 func (c *Cell) tell(client *Client, m *pb.ToClient) {
 	m.Clock, m.Closed, m.Lacking, m.TripNs = int64(c.now), c.closed, c.lacking, int64(client.trip)
+	m.CongestionNs = int64(client.congestion)
 	client.names.Tell(m, c.addrOf)
 	c.fx.ToClient(client, m)
 }

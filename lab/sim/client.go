@@ -64,7 +64,7 @@ func (c *client) decide(in *choose.Input) choose.Decision {
 		c.aim()
 	}
 	d := c.chooser.Decide(c.now, in, c.rand.Uint64())
-	place.Vet(&d, c.line())
+	place.Vet(c.now, &d, c.line())
 	return d
 }
 

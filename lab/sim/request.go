@@ -98,7 +98,7 @@ func (r *request) ended(a *attempt) {
 		if r.attempt = nil; a.place.Verdict == pb.Verdict_VERDICT_SWITCH {
 			r.dropped, r.droppedAs = a.plan, a.place.Missed()
 		}
-		place.Vet(&r.decision, c.line())
+		place.Vet(c.now, &r.decision, c.line())
 		r.pursue()
 	}
 	if r.attempt == a {

@@ -192,9 +192,12 @@ func (a *Attempt) End(now mono.Time) *pb.FromClient {
 func scale(d time.Duration, by float64) time.Duration { return time.Duration(float64(d) * by) }
 
 // Vet withdraws a decision's plan if there is no line to send it on, or only one to a dispatcher that would not understand it.
-func Vet(d *choose.Decision, line *Line) {
+// Nor does a congested line take one.
+func Vet(now mono.Time, d *choose.Decision, line *Line) {
 	if plan := cmp.Or(d.Plan, d.Book); plan != nil && (line == nil || !line.startsPlans && plan.Has(choose.AllShards, choose.Store, choose.Local)) {
 		d.Plan, d.Book, d.Reason = nil, nil, choose.NoDispatcher
+	} else if plan != nil && !line.backoff.admits(now) {
+		d.Plan, d.Book, d.Reason = nil, nil, choose.NoCapacity
 	}
 }
 

@@ -71,6 +71,8 @@ type Line struct {
 	clearAt mono.Time
 	// spareUntil is set once the line is no longer needed.
 	spareUntil mono.Time
+	backoff    backoff
+	lastOrder  uint64 // the latest that it has brought word of
 }
 
 func (l *Line) await(now mono.Time) { l.awaited = cmp.Or(l.awaited, now) }
@@ -212,6 +214,10 @@ func (r *Route) Next() mono.Time {
 // Hear takes any frame from a line.
 func (r *Route) Hear(now mono.Time, l *Line, m *pb.ToClient) {
 	l.carry(now, lanewire.Size(m.Replies))
+	if m.Id > l.lastOrder {
+		l.lastOrder = m.Id
+		l.backoff.hear(now, time.Duration(m.CongestionNs), r.rand.Float64)
+	}
 	if l.heard, l.awaited, l.pinged = now, 0, 0; m.Clock < l.newest {
 		return // It is a large answer, and newer frames have overtaken it.
 	}

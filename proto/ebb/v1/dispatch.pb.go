@@ -1203,8 +1203,10 @@ type ToClient struct {
 	// In the first frame only: the dispatcher's zone, if it states one.
 	Zone string `protobuf:"bytes,30,opt,name=zone,proto3" json:"zone,omitempty"`
 	// With replies: the addresses of the gates that made them, and how long their steps waited in all before they were sent there.
-	Hosts         []string `protobuf:"bytes,40,rep,name=hosts,proto3" json:"hosts,omitempty"`
-	QueuedNs      int64    `protobuf:"varint,41,opt,name=queued_ns,json=queuedNs,proto3" json:"queued_ns,omitempty"`
+	Hosts    []string `protobuf:"bytes,40,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	QueuedNs int64    `protobuf:"varint,41,opt,name=queued_ns,json=queuedNs,proto3" json:"queued_ns,omitempty"`
+	// How much longer than it should the client's latest order took to get here. If any, the client should send fewer.
+	CongestionNs  int64 `protobuf:"varint,70,opt,name=congestion_ns,json=congestionNs,proto3" json:"congestion_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1382,6 +1384,13 @@ func (x *ToClient) GetHosts() []string {
 func (x *ToClient) GetQueuedNs() int64 {
 	if x != nil {
 		return x.QueuedNs
+	}
+	return 0
+}
+
+func (x *ToClient) GetCongestionNs() int64 {
+	if x != nil {
+		return x.CongestionNs
 	}
 	return 0
 }
@@ -2213,7 +2222,7 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\x05Carry\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\rR\x04step\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x05R\x04from\x12\x0e\n" +
-	"\x02to\x18\x03 \x01(\x05R\x02to\"\xdc\x04\n" +
+	"\x02to\x18\x03 \x01(\x05R\x02to\"\x81\x05\n" +
 	"\bToClient\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\tR\x06closed\x12\x0e\n" +
@@ -2237,7 +2246,8 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\x06capped\x18\x17 \x01(\bR\x06capped\x12\x12\n" +
 	"\x04zone\x18\x1e \x01(\tR\x04zone\x12\x14\n" +
 	"\x05hosts\x18( \x03(\tR\x05hosts\x12\x1b\n" +
-	"\tqueued_ns\x18) \x01(\x03R\bqueuedNsJ\x04\b\v\x10\f\"\x84\x01\n" +
+	"\tqueued_ns\x18) \x01(\x03R\bqueuedNs\x12#\n" +
+	"\rcongestion_ns\x18F \x01(\x03R\fcongestionNsJ\x04\b\v\x10\f\"\x84\x01\n" +
 	"\n" +
 	"BatchCosts\x12:\n" +
 	"\bfixed_ns\x18\x01 \x03(\v2\x1f.ebb.v1.BatchCosts.FixedNsEntryR\afixedNs\x1a:\n" +

@@ -1,0 +1,58 @@
+package place
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/client/choose"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+func TestACongestedLineTakesNoPlanForAWhile(t *testing.T) {
+	w := newWorld(t, 1, 1)
+	line, _ := w.Current()
+	takesAPlan := func() bool {
+		d := choose.Decision{Plan: new(choose.Plan)}
+		Vet(w.now, &d, line)
+		return d.Plan != nil
+	}
+	if w.Hear(w.now, line, &pb.ToClient{Id: 1, CongestionNs: 1}); takesAPlan() {
+		t.Error("it took one at once")
+	}
+	if w.wait(2 * firstGap); !takesAPlan() {
+		t.Error("it still takes none")
+	}
+}
+
+// Their demand grows at the pace of a safe start, to ten times what the link carries. They hear of its queue when their orders have passed it.
+func TestManyClientsKeepTheirLinksQueueShortAndItsUseHigh(t *testing.T) {
+	const takes, ramp, lasts = ms, mono.Time(20 * time.Second), mono.Time(60 * time.Second)
+	type word struct {
+		at     mono.Time
+		to     *backoff
+		excess time.Duration
+	}
+	for _, clients := range []int{10, 100, 1000} {
+		random, all := rand.New(rand.NewPCG(1, 0)), make([]backoff, clients)
+		var words []word
+		var clearAt mono.Time
+		var deepest, used time.Duration
+		for now := mono.Time(time.Second); now < lasts; now = now.Add(takes / 10) {
+			for ; len(words) > 0 && words[0].at <= now; words = words[1:] {
+				words[0].to.hear(now, words[0].excess, random.Float64)
+			}
+			b := &all[random.IntN(clients)]
+			if random.Int64N(int64(ramp)) > int64(now) || !b.admits(now) {
+				continue
+			}
+			clearAt = max(clearAt, now).Add(takes)
+			words = append(words, word{clearAt, b, clearAt.Sub(now) - 25*ms})
+			deepest, used = max(deepest, clearAt.Sub(now)), used+takes
+		}
+		if deepest >= silentAfter || used < time.Duration(lasts)/4 {
+			t.Errorf("with %d clients, the queue reached %v and the link was used for %v", clients, deepest, used)
+		}
+	}
+}
