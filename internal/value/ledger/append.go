@@ -48,7 +48,7 @@ func (s service) append(ctx context.Context, request *ebbv1.AppendRequest) (*ebb
 		return nil, s.unavailable(err)
 	}
 	if len(rows.Rows) > 0 {
-		verdicts, err := s.propose(ctx, rows.AppendTo(s.appendCommand(rows)))
+		verdicts, err := s.appendLive(ctx, rows)
 		if err != nil {
 			return nil, err
 		}
@@ -59,22 +59,6 @@ func (s service) append(ctx context.Context, request *ebbv1.AppendRequest) (*ebb
 		}
 	}
 	return &ebbv1.AppendResponse{Statuses: statuses}, nil
-}
-
-// appendCommand starts the estimators only with the first row that has a plan. Until then a backup's can take their place.
-func (s service) appendCommand(rows *block.Block) []byte {
-	if s.machine.meta.Load().Stamp == 0 && !hasPlan(rows) {
-		return commandRestore.with(0, nil)
-	}
-	return commandAppend.with(uint64(s.steady().UnixNano()), nil)
-}
-
-func hasPlan(rows *block.Block) (has bool) {
-	_ = rows.Each(func(r *uplift.Record) error {
-		has = has || r.Plan != "" || r.Refused.Plan != ""
-		return nil
-	})
-	return has
 }
 
 func (s service) learnKey(ctx context.Context, key []byte) error {

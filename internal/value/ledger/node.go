@@ -57,6 +57,7 @@ type Node struct {
 	reporting *semaphore.Weighted // Reports that are being made.
 	scans     atomic.Int64        // In progress.
 	taught    atomic.Uint64       // How many batches have come with a key.
+	resuming  sync.RWMutex        // Keeps live rows out while a backup's estimators take the place of young ones.
 	versions  versions
 	upkeep    upkeep
 
@@ -139,6 +140,7 @@ func (n *Node) info(m *meta) *ebbv1.LedgerInfo {
 		BeingRead: n.scans.Load() > 0, ReserveSpent: disk.spent(), NextBlock: m.Blocks,
 	}
 	info.Group, info.Voters, info.Held = n.group.History(), n.group.Voters(), n.group.Claim().Former
+	info.FoundedAs = n.group.Claim().ID.Ledger.Name
 	info.Self, info.LeaderAddr = n.cfg.Quorum.Addr, n.leadership().Leader
 	if disk.growth > 0 {
 		info.DaysLeft = new(float64(disk.free-min(disk.free, disk.reserve)) / disk.growth / (24 * time.Hour).Seconds())

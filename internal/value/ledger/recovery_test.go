@@ -1,27 +1,52 @@
 package ledger
 
 import (
+	"crypto/sha256"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
+	"github.com/lanternfeed/ebb/internal/value/ledger/block"
 	"github.com/lanternfeed/ebb/internal/value/token"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
-func TestRecordsWithNoPlanKeepOutNoBackupsEstimates(t *testing.T) {
+func TestALedgerThatIsMadeAnewTakesItsOwnBackupsEstimatesOnce(t *testing.T) {
 	t.Parallel()
-	lost, empty, source := newCluster(t, 1), newCluster(t, 1), newSource(1)
-	lost.send(source.entries(500, time.Now()))
-	planless := source.signer.Issue(token.Assignment{Issued: time.Now().Unix(), SampleRate: 1}, "user")
-	empty.send([]*ebbv1.LedgerEntry{{Token: planless}, ledgerclient.Entry(planless, "", 1)})
-	empty.restore(lost.backup())
-	if !proto.Equal(learned(empty.client.Estimates(patient(t), false)), learned(lost.client.Estimates(patient(t), false))) {
-		t.Error("the estimates are not the backup's")
+	lost, anew, source := newCluster(t, 1), newCluster(t, 1), newSource(1)
+	for minute := range 10 { // It has learned for longer.
+		must(lost.hosts[0].node.group.Propose(patient(t), new(block.Block).AppendTo(commandAppend.with(uint64(time.Duration(1+minute)*time.Minute), nil))))
 	}
+	restore := func(madeBy *cluster, age time.Duration) bool {
+		anew.send(source.entries(20, time.Now()))
+		lost.send(source.entries(200, time.Now()))
+		saved := must(lost.hosts[0].node.machine.savedEstimators())
+		sum := sha256.Sum256(saved)
+		return must(anew.client.RestoreParts(patient(t), func(give func(*ebbv1.ScanPart, *block.Block) error) error {
+			return errors.Join(
+				give(&ebbv1.ScanPart{Part: &ebbv1.ScanPart_Head{Head: madeBy.hosts[0].node.Info()}}, new(block.Block)),
+				give(&ebbv1.ScanPart{Part: &ebbv1.ScanPart_Estimators{Estimators: &ebbv1.EstimatorsPiece{Data: saved}}}, new(block.Block)),
+				give(&ebbv1.ScanPart{Part: &ebbv1.ScanPart_End{End: &ebbv1.ScanEnd{EstimatorsSha256: sum[:], Newest: time.Now().Add(-age).Unix()}}}, new(block.Block)))
+		})).EstimatesRestored
+	}
+	if restore(lost, time.Hour) {
+		t.Error("it took another cluster's")
+	}
+	if !restore(anew, time.Hour) || !proto.Equal(learned(anew.client.Estimates(patient(t), false)), learned(lost.client.Estimates(patient(t), false))) {
+		t.Error("the estimates are not its backup's")
+	}
+	if restore(anew, time.Minute) {
+		t.Error("it took a second backup's")
+	}
+}
+
+func (m *machine) savedEstimators() ([]byte, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.store.estimators.encode()
 }
 
 func TestNoImportVoidsAnEarlierSourcesTokens(t *testing.T) {

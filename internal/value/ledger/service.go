@@ -249,6 +249,14 @@ func (s service) restoreEnd(ctx context.Context, end *ebbv1.ScanEnd) (*ebbv1.Res
 	if err := checkPruneTime(end.GetPrunedBefore(), s.cfg.WallClock().Unix()); err != nil {
 		return nil, err
 	}
+	if s.yieldsTo(ctx, end) {
+		defer func() { _, _ = s.appendLive(ctx, new(block.Block)) }() // It is live again, by this or by its next row.
+		s.resuming.Lock()
+		defer s.resuming.Unlock()
+		if err := s.forgetStart(ctx); err != nil {
+			return nil, err
+		}
+	}
 	date := be.AppendUint64(nil, uint64(max(end.GetNewest(), end.GetPrunedBefore())))
 	adoption, err := s.propose(ctx, commandAdopt.with(uint64(end.GetPrunedBefore()), append(date, end.GetEstimatorsSha256()...)))
 	if err != nil {

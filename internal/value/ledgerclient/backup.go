@@ -117,7 +117,7 @@ type RestoreOptions struct {
 
 // Restore adds a backup's records to the ledger. It deletes nothing and counts nothing twice, so an
 // interrupted restore can be run again. The estimates are restored too, unless the ledger has
-// already taken live records, or those of a newer backup.
+// already taken live records, or those of a newer backup. A ledger that was made anew under the backup's id may have had a day of them.
 func (c *Client) Restore(ctx context.Context, r io.Reader, o RestoreOptions) (*ebbv1.RestoreResponse, error) {
 	return c.restore(ctx, o, func(visit partVisitor) error { return readBackup(r, o.Progress, visit) })
 }
@@ -127,11 +127,12 @@ func (c *Client) restore(ctx context.Context, o RestoreOptions, read func(partVi
 	send := c.restorer(ctx, total)
 	var estimates []*ebbv1.ScanPart
 	var newest, newestWritten, doomedBefore int64
+	var madeBy uint64
 	now := time.Now().Unix()
 	return total, read(func(part *ebbv1.ScanPart, rows *block.Block) error {
 		switch p := part.Part.(type) {
 		case *ebbv1.ScanPart_Head:
-			doomedBefore = p.Head.GetDoomedBefore()
+			doomedBefore, madeBy = p.Head.GetDoomedBefore(), cmp.Or(p.Head.GetFoundedAs(), p.Head.GetGroup())
 		case *ebbv1.ScanPart_Tally:
 			return send(part)
 		case *ebbv1.ScanPart_Estimators:
@@ -140,6 +141,7 @@ func (c *Client) restore(ctx context.Context, o RestoreOptions, read func(partVi
 			if p.End.Newest == 0 || p.End.Newest > now { // The file is of 48a21cb, or was made under a wrong clock.
 				p.End.Newest = cmp.Or(newestWritten, newest) // A file that is older than all its records has a wrong time.
 			}
+			p.End.MadeBy = madeBy
 			return sendUncrossed(ctx, append(estimates, part), send)
 		}
 		newest = max(newest, newestUpTo(rows, now))

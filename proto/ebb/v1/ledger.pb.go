@@ -1600,8 +1600,10 @@ type ScanEnd struct {
 	PrunedBeforeCrc *uint32 `protobuf:"fixed32,4,opt,name=pruned_before_crc,json=prunedBeforeCrc,proto3,oneof" json:"pruned_before_crc,omitempty"`
 	// When the backup's newest assignment was issued, or the backup made if that is earlier. It orders
 	// backups of different ledgers. Older files have none, and a restore works it out.
-	Newest        int64  `protobuf:"varint,5,opt,name=newest,proto3" json:"newest,omitempty"`
-	TallyPieces   uint64 `protobuf:"varint,6,opt,name=tally_pieces,json=tallyPieces,proto3" json:"tally_pieces,omitempty"`
+	Newest      int64  `protobuf:"varint,5,opt,name=newest,proto3" json:"newest,omitempty"`
+	TallyPieces uint64 `protobuf:"varint,6,opt,name=tally_pieces,json=tallyPieces,proto3" json:"tally_pieces,omitempty"`
+	// In a restore: the first id of the group that made the backup.
+	MadeBy        uint64 `protobuf:"fixed64,70,opt,name=made_by,json=madeBy,proto3" json:"made_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1674,6 +1676,13 @@ func (x *ScanEnd) GetNewest() int64 {
 func (x *ScanEnd) GetTallyPieces() uint64 {
 	if x != nil {
 		return x.TallyPieces
+	}
+	return 0
+}
+
+func (x *ScanEnd) GetMadeBy() uint64 {
+	if x != nil {
+		return x.MadeBy
 	}
 	return 0
 }
@@ -1968,7 +1977,9 @@ type LedgerInfo struct {
 	// before pruned_before need not be, since a restore by e6f8121 set that and deleted nothing.
 	DoomedBefore int64 `protobuf:"varint,19,opt,name=doomed_before,json=doomedBefore,proto3" json:"doomed_before,omitempty"`
 	// The number of the first block that is not sealed yet.
-	NextBlock     uint64 `protobuf:"varint,30,opt,name=next_block,json=nextBlock,proto3" json:"next_block,omitempty"`
+	NextBlock uint64 `protobuf:"varint,30,opt,name=next_block,json=nextBlock,proto3" json:"next_block,omitempty"`
+	// The group's first id, which an override does not change. Version 0.4 gives none.
+	FoundedAs     uint64 `protobuf:"fixed64,70,opt,name=founded_as,json=foundedAs,proto3" json:"founded_as,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2139,6 +2150,13 @@ func (x *LedgerInfo) GetDoomedBefore() int64 {
 func (x *LedgerInfo) GetNextBlock() uint64 {
 	if x != nil {
 		return x.NextBlock
+	}
+	return 0
+}
+
+func (x *LedgerInfo) GetFoundedAs() uint64 {
+	if x != nil {
+		return x.FoundedAs
 	}
 	return 0
 }
@@ -2372,14 +2390,15 @@ const file_ebb_v1_ledger_proto_rawDesc = "" +
 	"\x04part\"=\n" +
 	"\x0fEstimatorsPiece\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\xf1\x01\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\x8a\x02\n" +
 	"\aScanEnd\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12#\n" +
 	"\rpruned_before\x18\x02 \x01(\x03R\fprunedBefore\x12+\n" +
 	"\x11estimators_sha256\x18\x03 \x01(\fR\x10estimatorsSha256\x12/\n" +
 	"\x11pruned_before_crc\x18\x04 \x01(\aH\x00R\x0fprunedBeforeCrc\x88\x01\x01\x12\x16\n" +
 	"\x06newest\x18\x05 \x01(\x03R\x06newest\x12!\n" +
-	"\ftally_pieces\x18\x06 \x01(\x04R\vtallyPiecesB\x14\n" +
+	"\ftally_pieces\x18\x06 \x01(\x04R\vtallyPieces\x12\x17\n" +
+	"\amade_by\x18F \x01(\x06R\x06madeByB\x14\n" +
 	"\x12_pruned_before_crc\"\x97\x01\n" +
 	"\x0fRestoreResponse\x12\x14\n" +
 	"\x05added\x18\x01 \x01(\x04R\x05added\x12'\n" +
@@ -2398,7 +2417,7 @@ const file_ebb_v1_ledger_proto_rawDesc = "" +
 	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12\x16\n" +
 	"\x06before\x18\x03 \x01(\x03R\x06before\"\x17\n" +
-	"\x15DescribeLedgerRequest\"\xfa\x04\n" +
+	"\x15DescribeLedgerRequest\"\x99\x05\n" +
 	"\n" +
 	"LedgerInfo\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12 \n" +
@@ -2424,7 +2443,9 @@ const file_ebb_v1_ledger_proto_rawDesc = "" +
 	"\x04held\x18\x12 \x03(\tR\x04held\x12#\n" +
 	"\rdoomed_before\x18\x13 \x01(\x03R\fdoomedBefore\x12\x1d\n" +
 	"\n" +
-	"next_block\x18\x1e \x01(\x04R\tnextBlockB\f\n" +
+	"next_block\x18\x1e \x01(\x04R\tnextBlock\x12\x1d\n" +
+	"\n" +
+	"founded_as\x18F \x01(\x06R\tfoundedAsB\f\n" +
 	"\n" +
 	"_days_left\"7\n" +
 	"\vLedgerNodes\x12(\n" +
