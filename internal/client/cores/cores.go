@@ -6,6 +6,7 @@ package cores
 
 import (
 	"context"
+	"errors"
 	"runtime"
 	"runtime/metrics"
 	"sync"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/base/netpoll"
 	"github.com/lanternfeed/ebb/internal/base/owncpu"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -36,16 +38,20 @@ type Turn struct {
 	// stage ends with the turn, or with the plan that took it.
 	stage context.Context
 	end   context.CancelFunc
+	// unbook is nil unless the process has a quota that it could use up.
+	unbook func()
 
 	mu            sync.Mutex
 	began, looked mono.Time
 	paused        time.Duration
-	wasFull       bool
 	samples       [2]metrics.Sample
 }
 
-// Take waits for a core that baseline does not need. Unless it fails, End is due.
-func Take(ctx context.Context) (*Turn, error) {
+// ErrNoQuota is for a stage that would get its process throttled.
+var ErrNoQuota = errors.New("ebb: the process's CPU limit has no room for the local stage")
+
+// Take waits for a core that baseline does not need, for a stage that should take so much CPU time. Unless it fails, End is due.
+func Take(ctx context.Context, cost time.Duration) (*Turn, error) {
 	select {
 	case slots() <- struct{}{}:
 	case <-ctx.Done():
@@ -54,6 +60,12 @@ func Take(ctx context.Context) (*Turn, error) {
 	t := &Turn{began: mono.Now(), samples: [2]metrics.Sample{{Name: "/sched/goroutines/running:goroutines"}, {Name: "/sched/goroutines/runnable:goroutines"}}}
 	t.stage, t.end = context.WithCancel(ctx)
 	t.looked = t.began.Add(-lookEvery)
+	if quota := ownLimit.cpus(); quota < float64(runtime.GOMAXPROCS(0)) {
+		if t.unbook = ownLimit.book(quota, cost); t.unbook == nil {
+			t.End()
+			return nil, ErrNoQuota
+		}
+	}
 	if err := t.Yield(ctx); err != nil {
 		t.End()
 		return nil, err
@@ -61,7 +73,7 @@ func Take(ctx context.Context) (*Turn, error) {
 	return t, nil
 }
 
-// Yield sleeps while other goroutines need the core. It returns the context's error.
+// Yield sleeps while other goroutines need the core, or the quota is nearly spent. It returns the context's error.
 // It never sleeps past the end of the turn or its plan: work that goes on then was detached, and baseline may be waiting for it.
 func (t *Turn) Yield(ctx context.Context) error {
 	t.mu.Lock()
@@ -70,13 +82,20 @@ func (t *Turn) Yield(ctx context.Context) error {
 	if now.Sub(t.looked) < lookEvery {
 		return ctx.Err()
 	}
-	// A goroutine whose socket is ready is counted only once a core polls for it. So with every core
-	// in use at two looks in a row, the turn naps though nothing is known to wait.
+	// A goroutine whose socket is ready is counted only once a core polls for it. A nap would
+	// bring that about too, but lasts a millisecond in a process that has nothing else to do.
 	over := t.overbooked()
-	gives := over > 0 || over == 0 && t.wasFull
-	t.wasFull, t.looked = over == 0 && !gives, now
-	for ; gives && ctx.Err() == nil && t.stage.Err() == nil; gives = t.overbooked() > 0 {
+	if t.looked = now; over == 0 {
+		netpoll.Poll(now, lookEvery)
+		netpoll.Await()
+		over, t.looked = t.overbooked(), mono.Quick()
+	}
+	for ; over > 0 && ctx.Err() == nil && t.stage.Err() == nil; over = t.overbooked() {
 		time.Sleep(nap)
+		t.looked = mono.Quick()
+	}
+	for t.unbook != nil && ctx.Err() == nil && t.stage.Err() == nil && ownLimit.spent() {
+		time.Sleep(noteEvery)
 		t.looked = mono.Quick()
 	}
 	t.paused += t.looked.Sub(now)
@@ -91,7 +110,9 @@ func (t *Turn) overbooked() int {
 
 // End frees the core, and returns for how long the turn had it.
 func (t *Turn) End() time.Duration {
-	t.end()
+	if t.end(); t.unbook != nil {
+		t.unbook()
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	<-slots()
@@ -102,10 +123,12 @@ func (t *Turn) End() time.Duration {
 type Load struct {
 	CPU   time.Duration
 	Cores int
+	// Quota is how many CPUs it may use on average, or 0 if that is not known.
+	Quota float64
 }
 
 // OwnLoad is this process's.
-func OwnLoad() Load { return Load{owncpu.Used(), runtime.GOMAXPROCS(0)} }
+func OwnLoad() Load { return Load{owncpu.Used(), runtime.GOMAXPROCS(0), ownLimit.cpus()} }
 
 // Account measures one process's spare CPU. The zero value is ready.
 type Account struct {
@@ -134,6 +157,9 @@ func (a *Account) Use(now mono.Time, load Load) *pb.GateUse {
 		return nil
 	}
 	all, seconds := float64(load.Cores), min(span, longestSpan).Seconds()
+	if load.Quota > 0 {
+		all = min(all, load.Quota)
+	}
 	usable := min(max(fullShare*all-baseline, 0), float64(slotsOf(load.Cores)))
 	return &pb.GateUse{Total: all * seconds, Baseline: baseline * seconds, Usable: usable * seconds}
 }

@@ -192,9 +192,12 @@ func (a *Attempt) End(now mono.Time) *pb.FromClient {
 func scale(d time.Duration, by float64) time.Duration { return time.Duration(float64(d) * by) }
 
 // Vet withdraws a decision's plan if there is no line to send it on, or only one to a dispatcher that would not understand it.
-func Vet(d *choose.Decision, line *Line) {
+// Nor does a congested line take one.
+func Vet(now mono.Time, d *choose.Decision, line *Line) {
 	if plan := cmp.Or(d.Plan, d.Book); plan != nil && (line == nil || !line.startsPlans && plan.Has(choose.AllShards, choose.Store, choose.Local)) {
 		d.Plan, d.Book, d.Reason = nil, nil, choose.NoDispatcher
+	} else if plan != nil && !line.backoff.admits(now) {
+		d.Plan, d.Book, d.Reason = nil, nil, choose.NoCapacity
 	}
 }
 
@@ -209,7 +212,8 @@ func VetTime(d *choose.Decision, elapsed time.Duration) {
 func (a *Attempt) Follow(now mono.Time, c *choose.Chooser, in *choose.Input, rnd uint64, d *choose.Decision) (changed bool) {
 	cutoff := d.Cutoff
 	switch {
-	case a.Verdict == pb.Verdict_VERDICT_BUSY && d.Book != nil:
+	// Instead forgets the first draw, so it is only for refusals that held-out requests get too. Those never start.
+	case a.Verdict == pb.Verdict_VERDICT_BUSY && d.Book != nil && a.permit.started == 0:
 		*d = c.Instead(now, in, rnd, d)
 	case a.Verdict == pb.Verdict_VERDICT_STORE_BUSY && d.Book != nil:
 		if *d = c.Instead(now, in, rnd, d); d.Reason == choose.ShardBusy {

@@ -89,7 +89,8 @@ func TestAServiceThatHarmsItselfGetsNoOtherCut(t *testing.T) {
 func TestASafeStartsLimitOutlastsAFailoverAndAMove(t *testing.T) {
 	slowtest.Sweep(t)
 	for name, event := range map[string]func(*world){
-		"a failover": (*world).failOver,
+		"a failover":              (*world).failOver,
+		"traffic that seems thin": func(w *world) { w.tenants[0].rate = 120 },
 		"a move": func(w *world) {
 			w.apply(strings.Replace(twoServices, "service: a", "service: c", 1))
 			w.tenants[0].name, w.tenants[0].prepare = "c", func(in *choose.Input) { in.Endpoint, in.Hints[0].Plan = "a0", "a" }

@@ -14,9 +14,9 @@ import (
 
 // Rule has the methods of a room.Room.
 type Rule interface {
-	Enter(mono.Time) (crowded float64, end *room.Hold)
-	Leave(mono.Time)
-	Ahead()
+	Enter(mono.Time, string, room.Signs) (room.Seat, *room.Hold)
+	Leave(mono.Time, *room.Seat, time.Duration)
+	Ahead(spare int)
 	Hold(mono.Time, *room.Hold) bool
 	Unhold(mono.Time, *room.Hold)
 }
@@ -110,32 +110,32 @@ func (r *run) accept() {
 
 func (r *run) serve(p *process, q request) {
 	p.open++
-	crowded, ended := p.Enter(r.now)
+	seat, ended := p.Enter(r.now, "", room.Signs{})
 	if ended != nil {
 		r.after(200*time.Microsecond, ended.End) // A reply takes a moment to leave.
 	}
 	reply := func() {
 		p.open--
-		p.Leave(r.now)
+		p.Leave(r.now, &seat, 0)
 		r.times = append(r.times, r.now.Sub(q.arrived))
 		r.accept()
 	}
 	r.after(q.baseline, func() {
 		switch {
-		case q.luck < crowded:
+		case q.luck < seat.Crowded:
 			reply()
 		case r.Plan <= q.baseline:
-			p.Ahead()
+			p.Ahead(seat.Spare)
 			r.Enhanced += 1.0 / requests
 			reply()
 		default:
-			r.hold(p, q, reply)
+			r.hold(p, q, seat.Spare, reply)
 		}
 	})
 }
 
-func (r *run) hold(p *process, q request, reply func()) {
-	h, over := &room.Hold{Start: r.now.Add(-q.baseline)}, false
+func (r *run) hold(p *process, q request, spare int, reply func()) {
+	h, over := &room.Hold{Start: r.now.Add(-q.baseline), Spare: spare}, false
 	end := func(as *float64) {
 		if !over {
 			over, *as = true, *as+1.0/requests
