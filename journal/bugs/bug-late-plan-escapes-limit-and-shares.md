@@ -9,3 +9,5 @@
 **Fix:** A plan's limit is divided by the CPU that gates have measured for each of its attempts, lost work included. Until there are 20 attempts, the plan's own mean size stands in. Where a pool is shared or limited, its price also counts what lost work takes beyond its cost. The learned cost stays as it was, since dispatchers [refuse by it](bug-slow-spell-kills-plan.md).
 
 **Test:** `TestWorkThatIsLostCountsAgainstLimitsAndShares` in internal/control/services.
+
+On real processes and shared cores, the plan then used 14% and 12% over 20 s, which is about 60 attempts. Whether that excess is chance is not known.

@@ -10,4 +10,4 @@
 
 **Test:** `TestASafeStartsLimitOutlastsAFailoverAndAMove` in internal/control/services. `TestEveryFieldOfAPlansBelongingsIsCarried` in internal/control/services fills every field by reflection, so it also fails if one is added and not carried.
 
-**What failed:** With only that fix, the plan still had 117 attempts a second for 2 s. A new service understates its traffic until it has counted all its clients, and thin traffic has no safe start. A plan that has given up growth is now held back even then.
+**What failed:** With only that fix, the plan still had 117 attempts a second for 2 s. A new service understates its traffic until it has counted all its clients, and thin traffic has no safe start. A plan that has given up growth is now held back even then (`TestASafeStartsLimitHoldsWhileANewServicesTrafficSeemsThin`).

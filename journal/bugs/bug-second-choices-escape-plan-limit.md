@@ -10,4 +10,4 @@
 
 **Test:** `TestAPlansLimitHoldsWhenEveryRequestTurnsToItAsASecondChoice` in internal/control/policy.
 
-**Cost:** While bookings succeed, such a plan gets less than its limit.
+**Cost:** While bookings succeed, such a plan gets less than its limit. In the tester's case it used 1.3% in all.

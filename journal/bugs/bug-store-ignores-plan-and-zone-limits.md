@@ -10,4 +10,4 @@
 
 **Test:** `TestALimitOnAStoreIsAShareOfWhatFullWindowsWouldServe` in internal/control/policy.
 
-**Cost:** A store whose reads vary for other reasons gets less than its limit.
+**Cost:** A store whose reads vary for other reasons gets less than its limit. On real processes and shared cores, a limit of 50% left 38% of the load.

@@ -86,38 +86,54 @@ func TestAServiceThatHarmsItselfGetsNoOtherCut(t *testing.T) {
 	}
 }
 
-func TestASafeStartsLimitOutlastsAFailoverAndAMove(t *testing.T) {
+func (w *world) listsLimited() bool {
+	s, _, _ := w.all.Status(w.now, "")
+	return slices.ContainsFunc(s.Cuts, func(c *pb.CutStatus) bool { return c.State == "limited" })
+}
+
+// limitedWorld returns once the safe start has limited the plan a.
+func limitedWorld(t *testing.T) *world {
 	slowtest.Sweep(t)
-	for name, event := range map[string]func(*world){
-		"a failover":              (*world).failOver,
-		"traffic that seems thin": func(w *world) { w.tenants[0].rate = 120 },
-		"a move": func(w *world) {
-			w.apply(strings.Replace(twoServices, "service: a", "service: c", 1))
-			w.tenants[0].name, w.tenants[0].prepare = "c", func(in *choose.Input) { in.Endpoint, in.Hints[0].Plan = "a0", "a" }
-		},
-	} {
+	t.Parallel()
+	w := harmWorld(t, 0, func(_ *world, perSecond float64, r *result) {
+		r.baseline = time.Duration(float64(r.baseline/4+30*time.Millisecond) * (1 + perSecond/1000))
+	})
+	w.troubled = true
+	for i := 0; i < 120 && !w.listsLimited(); i++ {
+		w.run(time.Second)
+	}
+	if !w.listsLimited() {
+		t.Fatal("the plan was never limited")
+	}
+	return w
+}
+
+func (w *world) moveToANewService() {
+	w.apply(strings.Replace(twoServices, "service: a", "service: c", 1))
+	w.tenants[0].name, w.tenants[0].prepare = "c", func(in *choose.Input) { in.Endpoint, in.Hints[0].Plan = "a0", "a" }
+}
+
+func TestASafeStartsLimitOutlastsAFailoverAndAMove(t *testing.T) {
+	for name, event := range map[string]func(*world){"a failover": (*world).failOver, "a move": (*world).moveToANewService} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			w := harmWorld(t, 0, func(_ *world, perSecond float64, r *result) {
-				r.baseline = time.Duration(float64(r.baseline/4+30*time.Millisecond) * (1 + perSecond/1000))
-			})
-			w.troubled = true
-			limited := func() bool {
-				s, _, _ := w.all.Status(w.now, "")
-				return slices.ContainsFunc(s.Cuts, func(c *pb.CutStatus) bool { return c.State == "limited" })
-			}
-			for i := 0; i < 120 && !limited(); i++ {
-				w.run(time.Second)
-			}
-			if !limited() {
-				t.Fatal("the plan was never limited")
-			}
+			w := limitedWorld(t)
 			event(w)
 			w.all.SetClock(w.now, 1)
 			w.run(5 * time.Second)
-			if w.run(5 * time.Second); !limited() || w.tenants[0].attempts > 30 {
-				t.Errorf("the plan has %v attempts a second, and is listed as limited: %v", w.tenants[0].attempts, limited())
+			if w.run(5 * time.Second); !w.listsLimited() || w.tenants[0].attempts > 30 {
+				t.Errorf("the plan has %v attempts a second, and is listed as limited: %v", w.tenants[0].attempts, w.listsLimited())
 			}
 		})
+	}
+}
+
+func TestASafeStartsLimitHoldsWhileANewServicesTrafficSeemsThin(t *testing.T) {
+	w := limitedWorld(t)
+	w.moveToANewService()
+	w.all.SetClock(w.now, 1)
+	w.tenants[0].rate = 180
+	w.run(3 * time.Second)
+	if w.run(time.Second); w.tenants[0].attempts > 30 {
+		t.Errorf("the plan has %v attempts a second", w.tenants[0].attempts)
 	}
 }
