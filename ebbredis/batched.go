@@ -2,7 +2,6 @@ package ebbredis
 
 import (
 	"context"
-	"reflect"
 
 	"github.com/redis/go-redis/v9"
 
@@ -13,18 +12,8 @@ import (
 // The batch cannot be kept back, since baseline's commands are in it too.
 func failPlansAmong(cmds []redis.Cmder) {
 	for _, cmd := range cmds {
-		_ = extra.Refuse(madeWith(cmd), errOtherClient)
-	}
-}
-
-// madeWith returns the context that cmd was made with, which go-redis keeps but has no method for.
-func madeWith(cmd redis.Cmder) context.Context {
-	if v := reflect.Indirect(reflect.ValueOf(cmd)); v.Kind() == reflect.Struct && v.CanAddr() {
-		if field := v.FieldByName("ctx"); field.IsValid() {
-			if ctx, ok := reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Elem().Interface().(context.Context); ok {
-				return ctx
-			}
+		if madeWith := *field[context.Context](cmd, "ctx"); madeWith != nil {
+			_ = extra.Refuse(madeWith, errOtherClient)
 		}
 	}
-	return context.Background()
 }

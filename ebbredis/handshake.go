@@ -11,18 +11,14 @@ import (
 func withholdAfterHandshake(c *redis.Client) {
 	type connectedKey struct{}
 	c.AddHook(&tap{func(ctx context.Context, at *link, cmds []redis.Cmder) error {
-		if len(cmds) == 0 || len(cmds[0].Args()) == 0 {
-			return at.next(ctx, cmds)
-		}
-		args := cmds[0].Args()
-		name := args[0]
+		var args []any // The caller's, which others may be reading.
 		err := at.next(context.WithValue(ctx, connectedKey{}, func() {
-			if ctx.Err() != nil {
-				args[0] = withheld(cmds[0].Name())
+			if ctx.Err() != nil && args == nil && len(cmds) > 0 {
+				args, *field[[]any](cmds[0], "args") = cmds[0].Args(), []any{withheld(cmds[0].Name())}
 			}
 		}), cmds)
-		if _, unsent := args[0].(withheld); unsent {
-			args[0], err = name, ctx.Err()
+		if args != nil {
+			*field[[]any](cmds[0], "args"), err = args, ctx.Err()
 			failAll(cmds, err)
 		}
 		return err

@@ -13,6 +13,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/lanternfeed/ebb/ebbredis"
+	"github.com/lanternfeed/ebb/internal/base/extra"
 )
 
 // each is a hook that is called for every command, and may change or refuse it.
@@ -177,5 +178,50 @@ func TestAClientThatWouldAnswerOtherwiseFailsPlans(t *testing.T) {
 		ebbredis.Store("features", pair[0], pair[1])
 		pair[0].Set(t.Context(), "k", "v", 0)
 		onlyOutsidePlans(t, func(ctx context.Context) string { return pair[0].Get(ctx, "k").Val() })
+	}
+}
+
+// breaker counts the errors that a circuit breaker would.
+type breaker struct {
+	idleHook
+	forgives error
+	errors   atomic.Int32
+}
+
+func (b *breaker) ProcessHook(next redis.ProcessHook) redis.ProcessHook {
+	return func(ctx context.Context, cmd redis.Cmder) error {
+		err := next(ctx, cmd)
+		if err != nil && !errors.Is(err, b.forgives) {
+			b.errors.Add(1)
+		}
+		return err
+	}
+}
+
+func TestARefusedReadOpensNoBreakerOfBaselines(t *testing.T) {
+	server, _ := startRedis(t)
+	open := kinds(t, server)["single"]
+	rdb, earlier, later := open(nil), &breaker{forgives: context.Canceled}, new(breaker)
+	rdb.AddHook(earlier)
+	ebbredis.Store("features", rdb, open(nil))
+	rdb.AddHook(later)
+	inAGatesJob := extra.With(t.Context(), extra.Mark{})
+	if err := rdb.Get(inAGatesJob, "k").Err(); err == nil || earlier.errors.Load()+later.errors.Load() > 0 {
+		t.Errorf("got %v, and the breakers counted %d and %d", err, earlier.errors.Load(), later.errors.Load())
+	}
+}
+
+type ownContext struct{ idleHook }
+
+func (ownContext) ProcessHook(next redis.ProcessHook) redis.ProcessHook {
+	return func(_ context.Context, cmd redis.Cmder) error { return next(context.Background(), cmd) }
+}
+
+func TestAHookWithItsOwnContextLeavesPlansOnTheirConnections(t *testing.T) {
+	rdb, forPlans := startRedis(t)
+	rdb.AddHook(ownContext{})
+	res := do(t.Context(), t, base, func(ctx context.Context) string { return rdb.Get(ctx, "k").Val() })
+	if res.Value != "v" || forPlans.PoolStats().TotalConns != 1 {
+		t.Errorf("got %+v, and the plans' pool has %+v", res, forPlans.PoolStats())
 	}
 }

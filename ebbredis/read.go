@@ -3,6 +3,9 @@ package ebbredis
 import (
 	"context"
 	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/redis/go-redis/v9"
@@ -14,26 +17,71 @@ import (
 type reader struct {
 	store   string
 	missing missingScripts
+	passing sync.Map // by command, its *passage
 }
 
-// read sends a plan's commands, and returns what go-redis would.
-func (r *reader) read(ctx context.Context, cmds []redis.Cmder, send sender) (answer error) {
+// A passage is a plan's read on its way through baseline's later hooks.
+type passage struct {
+	*way
+	plan context.Context
+	// failed is the store's first failure, which a hook may go on to hide.
+	failed atomic.Pointer[error]
+}
+
+type passageKey struct{}
+
+// read waits for the plan's turn, and only then passes its commands to the later hooks. Earlier hooks
+// are told of a refusal as of a caller that has left, since one such as a circuit breaker also serves baseline.
+func (r *reader) read(ctx context.Context, cmds []redis.Cmder, on *way) (answer error) {
 	timeout, _ := client.OwnLimits(ctx)
 	failure := client.Read(ctx, r.store, func() error {
-		answer = send(withoutCutoff{ctx, timeout}, cmds)
-		if len(cmds) == 1 { // go-redis would do this only after its hooks.
-			cmds[0].SetErr(answer)
-		}
+		p := &passage{way: on, plan: ctx}
 		for _, cmd := range cmds {
-			r.missing.note(ctx, cmd)
+			r.passing.Store(cmd, p)
+		}
+		defer func() {
+			for _, cmd := range cmds {
+				r.passing.Delete(cmd)
+			}
+		}()
+		if answer = on.hooks(context.WithValue(withoutCutoff{ctx, timeout}, passageKey{}, p), slices.Clone(cmds)); p.failed.Load() != nil {
+			return *p.failed.Load()
 		}
 		return failureOf(answer, cmds)
 	})
 	if failure == nil || answer != nil {
 		return answer
 	}
-	failAll(cmds, failure)
-	return failure
+	failAll(cmds, context.Canceled)
+	return context.Canceled
+}
+
+// passageOf is nil for baseline's commands. A hook may have replaced either the context or the commands.
+func (r *reader) passageOf(ctx context.Context, cmds []redis.Cmder) *passage {
+	if p, ok := ctx.Value(passageKey{}).(*passage); ok {
+		return p
+	}
+	for _, cmd := range cmds {
+		if p, ok := r.passing.Load(cmd); ok {
+			return p.(*passage)
+		}
+	}
+	return nil
+}
+
+// exchange sends commands on the plans' connections, and judges the store's own answers.
+func (r *reader) exchange(ctx context.Context, cmds []redis.Cmder, p *passage) error {
+	answer := p.forPlans(ctx, cmds)
+	if len(cmds) == 1 { // go-redis would do this only after its hooks.
+		cmds[0].SetErr(answer)
+	}
+	for _, cmd := range cmds {
+		r.missing.note(p.plan, cmd)
+	}
+	if err := failureOf(answer, cmds); err != nil {
+		p.failed.CompareAndSwap(nil, &err)
+	}
+	return answer
 }
 
 // failureOf looks at each command too, since a pipeline returns only its first error.
@@ -68,3 +116,10 @@ type withoutCutoff struct {
 }
 
 func (c withoutCutoff) Deadline() (time.Time, bool) { return c.timeout, !c.timeout.IsZero() }
+
+func (c withoutCutoff) Err() error {
+	if err := c.Context.Err(); err == nil || !c.timeout.IsZero() && !time.Now().Before(c.timeout) {
+		return err
+	}
+	return context.Canceled
+}

@@ -2,6 +2,7 @@ package ebbredis
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"slices"
 	"sync"
@@ -34,21 +35,17 @@ func (r *router) route(ctx context.Context, at *link, cmds []redis.Cmder) error 
 	if r.mismatch != nil {
 		return trespass(ctx, r.mismatch, at.next, cmds)
 	}
-	send := r.wayOn(at)
-	if send == nil {
+	on := r.wayOn(at)
+	if on == nil {
 		return trespass(ctx, errOtherClient, at.next, cmds)
 	}
-	answer := (*send)(ctx, cmds)
-	if err := failureOf(answer, cmds); err != nil { // A later hook may have failed it unsent.
-		_ = extra.Refuse(ctx, err)
-	}
-	return answer
+	return r.read(ctx, cmds, on)
 }
 
 // wayOn is nil for a link of a client that was derived from baseline.
-func (r *router) wayOn(at *link) *sender {
-	if send := at.forPlans.Load(); send != nil {
-		return send
+func (r *router) wayOn(at *link) *way {
+	if on := at.forPlans.Load(); on != nil {
+		return on
 	}
 	r.extending.Lock()
 	defer r.extending.Unlock()
@@ -63,29 +60,26 @@ func (r *router) wayOn(at *link) *sender {
 	return at.forPlans.Load()
 }
 
-// A crossing says where a plan's commands leave baseline's client, and for which chain of the plans' client.
-type crossing struct {
-	tail  *tap
-	chain int
+// A way leads through baseline's later hooks to their tail, and from there into the plans' client.
+type way struct {
+	hooks    sender
+	tail     *tap
+	forPlans sender
 }
-
-type crossingKey struct{}
 
 // extend puts a tail after baseline's last hook, where plans' commands cross over to into. It returns the head's new links.
 func (r *router) extend(into func() links) links {
 	tail := new(tap)
 	tail.handle = func(ctx context.Context, at *link, cmds []redis.Cmder) error {
-		if c, _ := ctx.Value(crossingKey{}).(crossing); c.tail == tail {
-			return r.read(ctx, cmds, into()[c.chain].next)
+		if p := r.passageOf(ctx, cmds); p != nil && p.tail == tail {
+			return r.exchange(ctx, cmds, p)
 		}
 		return at.next(ctx, cmds)
 	}
 	r.baseline.AddHook(tail)
 	heads := r.head.find(r.baseline)
 	for chain, at := range heads {
-		at.forPlans.Store(new(sender(func(ctx context.Context, cmds []redis.Cmder) error {
-			return at.next(context.WithValue(ctx, crossingKey{}, crossing{tail, chain}), cmds)
-		})))
+		at.forPlans.Store(&way{at.next, tail, func(ctx context.Context, cmds []redis.Cmder) error { return into()[chain].next(ctx, cmds) }})
 	}
 	return heads
 }
@@ -95,9 +89,10 @@ func trespass(ctx context.Context, why error, next sender, cmds []redis.Cmder) e
 	sent := false
 	err := extra.Trespass(ctx, why, func() error {
 		sent = true
-		return next(context.WithValue(ctx, crossingKey{}, nil), cmds)
+		return next(context.WithValue(ctx, passageKey{}, (*passage)(nil)), cmds)
 	})
 	if !sent {
+		err = fmt.Errorf("%w: %w", context.Canceled, err) // As in read.
 		failAll(cmds, err)
 	}
 	return err

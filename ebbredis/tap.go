@@ -20,7 +20,7 @@ type tap struct {
 type link struct {
 	next sender
 	// forPlans is set once it is known how a plan's commands go on from here.
-	forPlans atomic.Pointer[sender]
+	forPlans atomic.Pointer[way]
 }
 
 // links are in a client's three chains: for commands, pipelines and transactions.
