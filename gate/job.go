@@ -137,11 +137,14 @@ func (j *job) handle(ctx context.Context, call *pb.LaneCall) *pb.LaneReply {
 	return j.g.services.Serve(due{peer.NewContext(ctx, j.from), time.Now().Add(mono.Time(j.FinishBy).Sub(mono.Now()))}, call)
 }
 
-// stamp says in an answer which versions of which models made it.
+// Yield makes a job a lanewire.Yielder.
+func (*job) Yield(ctx context.Context) error { return Yield(ctx) }
+
+// stamp says in an answer which versions of which models made it. The gate's own pool is named even with no version,
+// since a stage that runs here through `or:` has another.
 func (j *job) stamp(reply *pb.LaneReply) (mixed error) {
-	if reply.Version = j.g.cfg.Version; reply.Version != "" {
-		mixed = j.served.Note(j.Pool, reply.Version, nil)
-	}
+	reply.Version = j.g.cfg.Version
+	mixed = j.served.Note(j.Pool, reply.Version, nil)
 	reply.Versions = j.served.Answered()
 	return mixed
 }

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternfeed/ebb/internal/base/served"
 	"github.com/lanternfeed/ebb/internal/wire/link"
 	"github.com/lanternfeed/ebb/internal/wire/peerwire"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -92,5 +93,14 @@ func TestWorkOfAnUnknownPlanHoldsUpEveryStopAndAWarmUpOnlyTheWhole(t *testing.T)
 			t.Errorf("a stop waits: %v, and a plan's: %v, want %v", g.running(), g.runs("heavy"), want)
 		}
 		_ = g.Close()
+	}
+}
+
+func TestAnAnswerNamesItsGatesPoolEvenWithNoVersion(t *testing.T) {
+	c := connect(t, leasedGate(t, func(context.Context) error { return nil }))
+	c.start(1)
+	var plan served.Log
+	if reply := c.reply(); plan.Note("the stage's first choice", reply.Version, reply.Versions) != nil || plan.Note("p", "v2", nil) == nil {
+		t.Errorf("after %v, an answer from another version of the pool is taken", reply)
 	}
 }

@@ -8,8 +8,6 @@ import (
 	"strings"
 	"syscall"
 	"time"
-
-	"google.golang.org/grpc"
 )
 
 // lookupTimeout bounds what CheckBackend adds to a start.
@@ -30,11 +28,6 @@ func (c Config) DialBackendShowing(ctx context.Context, addr string, show func(s
 		return nil, err
 	}
 	return conn, nil
-}
-
-// BackendGRPCClient is GRPCClient for a model server.
-func (c Config) BackendGRPCClient(addr string) (*grpc.ClientConn, error) {
-	return c.toBackend().GRPCClient(withHost(addr))
 }
 
 // withHost takes a port alone to be on this machine.

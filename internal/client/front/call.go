@@ -54,6 +54,9 @@ type call struct {
 	header, trailer http.Header
 	fieldBytes      int // the most that the caller takes of a head or a trailer
 	bodyCopy
+	// size is that of baseline's answer, and sized is closed once that is whole.
+	size  answerSize
+	sized chan struct{}
 }
 
 // newCall returns nil for a request that is on no route.
@@ -66,7 +69,7 @@ func (v *visitor) newCall(method, host, uri string) *call {
 	if r == nil {
 		return nil
 	}
-	return &call{route: r, start: time.Now(), method: method, host: cmp.Or(target.Host, host), url: target, fieldBytes: maxFieldBytes}
+	return &call{route: r, start: time.Now(), method: method, host: cmp.Or(target.Host, host), url: target, fieldBytes: maxFieldBytes, sized: make(chan struct{})}
 }
 
 func (c *call) isGRPC() bool { return isGRPC(c.header.Get("Content-Type")) }
@@ -145,7 +148,7 @@ func (v *visitor) race(ctx context.Context, c *call, baseline watch, resting boo
 			if err != nil {
 				return nil, err
 			}
-			return a, c.check(a)
+			return a, c.check(ctx, a)
 		}
 	}
 	if resting {
@@ -165,7 +168,7 @@ func (v *visitor) race(ctx context.Context, c *call, baseline watch, resting boo
 		return nil, nil
 	}, plans) // Baseline's error is in the answer that is being held.
 	if resting && res.Reason == "no_plan" {
-		res.Reason = "starved"
+		res.Reason = "crowded"
 	}
 	return verdict{labels: labelsOf(res), enhanced: res.Value}
 }

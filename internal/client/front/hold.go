@@ -9,6 +9,10 @@ import (
 
 // This is how an HTTP/2 answer is held for its race. Everything but watch needs the pair's lock.
 
+// longestSilence is how long holds may leave the backend's connection with no call. No idle timeout is taken to be under a second.
+// Some servers end one with no GOAWAY, and the caller's next call would cross that close. gRPC's always give warning.
+const longestSilence = 750 * time.Millisecond
+
 func (h *http2Pair) readyRace(s *stream) {
 	ctx, cancel := context.WithCancel(h.wanted)
 	s.state, s.news, s.cancel = racing, make(chan progress, 2), cancel // begun, and one ending
@@ -57,12 +61,42 @@ func (h *http2Pair) hold(s *stream, p *piece) {
 	if s.heard == failed {
 		return
 	}
+	if len(s.queue) == 0 {
+		s.headSize = sizeOf(headerOf(p.fields), textPerField)
+	}
+	if before != whole && s.heard == whole {
+		if s.call.noteWhole(answerSize{s.headSize, int(s.held)}); !s.call.isGRPC() {
+			h.limitSilence(s)
+		}
+	}
 	h.refund(0, len(p.data))
 	p.owed = false
 	if used := s.held - s.advanced; s.heard == begun && used > max(0, s.window/2) {
 		_ = h.toBackend.WriteWindowUpdate(s.id, uint32(used))
 		s.advanced += used
 	}
+}
+
+// limitSilence ends a hold once the backend has had no call for longestSilence.
+func (h *http2Pair) limitSilence(s *stream) {
+	if s.state != racing {
+		return
+	}
+	left := longestSilence - time.Since(h.backendSpoke)
+	if left <= 0 && !h.backendIsBusy() {
+		s.release()
+		return
+	}
+	s.silence = time.AfterFunc(max(left, longestSilence/8), func() { h.act(func() { h.limitSilence(s) }) })
+}
+
+func (h *http2Pair) backendIsBusy() bool {
+	for _, s := range h.streams {
+		if !s.over() {
+			return true
+		}
+	}
+	return false
 }
 
 // repay passes on what the backend has not had already of a window that the caller gives.

@@ -4,8 +4,6 @@ import (
 	"bufio"
 	"errors"
 	"io"
-	"net/http"
-	"strings"
 	"sync"
 	"time"
 )
@@ -68,8 +66,7 @@ func (h *http1) serveRequest() bool {
 	if _ = h.caller.SetReadDeadline(time.Time{}); err != nil {
 		return false
 	}
-	// An offer of HTTP/2, which Java's client makes with every request, is declined so that the request can have a plan.
-	if upgrade := r.header.Get("Upgrade"); r.method == http.MethodConnect || upgrade != "" && !strings.EqualFold(upgrade, "h2c") {
+	if needsTunnel(r) {
 		h.tunnel(r)
 		return false
 	}

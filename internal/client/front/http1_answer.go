@@ -62,6 +62,7 @@ func (x *exchange) add(piece []byte, ending error) error {
 		x.held = takeBytes(int(x.head.length))
 	}
 	if x.held = append(x.held, piece...); errors.Is(ending, io.EOF) {
+		x.call.noteWhole(answerSize{sizeOf(x.head.header, textPerField), len(x.held)})
 		x.report(x.call.ending(x.head.trailer.Get("Grpc-Status")))
 	} else if ending != nil {
 		x.report(failed)

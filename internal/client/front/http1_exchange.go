@@ -203,7 +203,7 @@ func (x *exchange) connect() (*backendConn, error) {
 		conn, x.joining = dialed, x.joining || conn == nil
 	}
 	// A first request that is on no route may be a health check, which is part of no pool.
-	if x.joining && x.keepsBackend() && (x.call != nil || x.requests > 1) {
+	if x.joining && x.keepsBackend() && (x.call != nil || x.requests > 1 || x.pools.churning(time.Now())) {
 		x.joining = false
 		x.pools.join(x.visitor, time.Now())
 	}
@@ -243,7 +243,7 @@ func (x *exchange) giveBack(ending error) {
 		return
 	}
 	backend.answer, backend.used = x.response, time.Now()
-	if x.backends.put(x.visitor, backend); x.call != nil && x.call.planned.Load() {
+	if x.backends.put(x.visitor, backend); x.call != nil {
 		x.pools.hold(x)
 	}
 }

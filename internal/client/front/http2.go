@@ -1,6 +1,7 @@
 package front
 
 import (
+	"crypto/tls"
 	"encoding/binary"
 	"io"
 	"math"
@@ -13,6 +14,9 @@ import (
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+
+	"github.com/lanternfeed/ebb/internal/host/conduit"
+	"github.com/lanternfeed/ebb/internal/wire/grpchttp"
 )
 
 const (
@@ -38,7 +42,9 @@ type http2Pair struct {
 
 	streams map[uint32]*stream
 	starved map[*stream]struct{} // have data that waits for window
-	changed sync.Cond            // a stream has been settled or has gone, or the caller has
+	// uploads are the streams whose requests have yet to end, whether or not their answers have.
+	uploads map[uint32]struct{}
+	changed sync.Cond // a stream has been settled or has gone, or the caller has
 	// newest is the caller's last stream, and served the last that the backend will serve.
 	newest, served uint32
 
@@ -51,6 +57,7 @@ type http2Pair struct {
 	backendUnacked [][]http2.Setting
 	streamLimit    int64     // the backend's
 	fieldBytes     int       // the most that the caller takes of a block of headers
+	backendSpoke   time.Time // when it last sent a piece of an answer
 	delayed        time.Time // when the caller was last sent a frame that had waited
 
 	// ready are the races that start once baseline has been sent.
@@ -72,7 +79,7 @@ type http2Pair struct {
 
 func (p *pair) serveHTTP2(fromCaller io.Reader) {
 	h := &http2Pair{
-		pair: p, streams: map[uint32]*stream{}, starved: map[*stream]struct{}{}, sentAway: make(chan struct{}),
+		pair: p, streams: map[uint32]*stream{}, starved: map[*stream]struct{}{}, uploads: map[uint32]struct{}{}, sentAway: make(chan struct{}),
 		served: math.MaxInt32, window: initialWindow, streamWindow: initialWindow, streamLimit: math.MaxInt64, fieldBytes: maxFieldBytes,
 	}
 	h.toCaller, h.toBackend = newFrameWriter(p.caller, &h.mu), newFrameWriter(p.backend, &h.mu)
@@ -153,15 +160,21 @@ func (h *http2Pair) fromCaller(frame any, raw []byte) {
 			s.call.trailer = headerOf(f.fields)
 			h.collect(s, nil, f.ended())
 		}
-		h.toBackend.writeHeaders(http2.HeadersFrameParam{StreamID: f.StreamID, EndStream: f.ended(), Priority: f.priority}, withoutEbbFields(f.fields))
+		if f.ended() {
+			delete(h.uploads, f.StreamID)
+		}
+		h.toBackend.writeHeaders(http2.HeadersFrameParam{StreamID: f.StreamID, EndStream: f.ended(), Priority: f.priority}, h.forBackend(f.fields))
 		return
 	case *http2.DataFrame:
 		if s := h.streams[f.StreamID]; s != nil {
 			h.collect(s, f.Data(), f.StreamEnded())
 		}
+		if f.StreamEnded() {
+			delete(h.uploads, f.StreamID)
+		}
 	case *http2.RSTStreamFrame:
-		if s := h.streams[f.StreamID]; s != nil {
-			h.forget(s)
+		if !h.reset(f.StreamID) {
+			return
 		}
 	case *http2.WindowUpdateFrame:
 		if f.StreamID == 0 {
@@ -171,12 +184,11 @@ func (h *http2Pair) fromCaller(frame any, raw []byte) {
 		}
 		if s := h.streams[f.StreamID]; s != nil {
 			s.window += int64(f.Increment)
-			h.pumpLate(s)
-			if s.advanced > 0 {
+			if h.pumpLate(s); !s.over() {
 				h.repay(s, int64(f.Increment))
-				return
 			}
 		}
+		return
 	case *http2.SettingsFrame:
 		if !f.IsAck() {
 			h.passSettings(f)
@@ -195,6 +207,28 @@ func (h *http2Pair) fromCaller(frame any, raw []byte) {
 		}
 	}
 	_, _ = h.toBackend.Write(raw)
+}
+
+// reset ends a stream for its caller, and reports whether the backend still has it. One that the backend has closed may have
+// been held since, and a server may end the connection for any frame on a stream that it has forgotten.
+func (h *http2Pair) reset(id uint32) (open bool) {
+	_, open = h.uploads[id]
+	delete(h.uploads, id)
+	if s := h.streams[id]; s != nil {
+		open = open || !s.over()
+		h.forget(s)
+	}
+	return open
+}
+
+// forBackend takes Ebb's fields out of a caller's, and states the scheme of the hop, since some servers refuse any other.
+func (h *http2Pair) forBackend(fields []hpack.HeaderField) []hpack.HeaderField {
+	if _, secure := h.caller.Conn.(*tls.Conn); secure {
+		for i, f := range fields {
+			fields[i] = conduit.InPlainText(f)
+		}
+	}
+	return withoutEbbFields(fields)
 }
 
 // passSettings turns pushes off, which would be streams that the caller did not open.
@@ -231,7 +265,7 @@ func (h *http2Pair) open(b *headerBlock) {
 		return
 	}
 	s := &stream{id: b.StreamID, window: h.streamWindow}
-	h.streams[s.id] = s
+	h.streams[s.id], h.uploads[s.id] = s, struct{}{}
 	h.inHand.Add(1)
 	h.carriesGRPC = h.carriesGRPC || isGRPC(field(b.fields, "content-type"))
 	h.makeRoom()
@@ -262,8 +296,8 @@ func (h *http2Pair) collect(s *stream, data []byte, end bool) {
 
 // statedSize is the size of a body that starts with data, or negative if the caller has not said.
 func statedSize(c *call, data []byte) int {
-	if c.isGRPC() && len(data) >= grpcPrefix {
-		return grpcPrefix + int(binary.BigEndian.Uint32(data[1:]))
+	if c.isGRPC() && len(data) >= grpchttp.Prefix {
+		return grpchttp.Prefix + int(binary.BigEndian.Uint32(data[1:]))
 	}
 	if size, err := strconv.Atoi(c.header.Get("Content-Length")); err == nil {
 		return size
@@ -285,7 +319,7 @@ func (h *http2Pair) fromBackend(frame any, raw []byte) {
 		}
 		return
 	case *http2.RSTStreamFrame:
-		if h.streams[f.StreamID] != nil {
+		if delete(h.uploads, f.StreamID); h.streams[f.StreamID] != nil {
 			h.take(f.StreamID, piece{kind: http2.FrameRSTStream, code: f.ErrCode})
 			return
 		}

@@ -156,8 +156,9 @@ func TestAHoldEndsBeforeItWouldCostTheCallerAnything(t *testing.T) {
 		event func(w wire, caller, server side)
 		after string
 	}{
-		"a GOAWAY": {func(_ wire, _, server side) { _ = server.WriteGoAway(1, http2.ErrCodeNo, nil); server.flush() }, "GOAWAY 0"},
-		"a close":  {func(w wire, _, _ side) { w.server.Close() }, "closed"},
+		"a GOAWAY":              {func(_ wire, _, server side) { _ = server.WriteGoAway(1, http2.ErrCodeNo, nil); server.flush() }, "GOAWAY 0"},
+		"a close":               {func(w wire, _, _ side) { w.server.Close() }, "closed"},
+		"the backend's silence": {func(wire, side, side) {}, "HEADERS 1 end"},
 		"the last free stream": {func(_ wire, caller, server side) {
 			_ = server.WriteSettings(http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: 2})
 			server.settle(caller)
@@ -372,4 +373,26 @@ func TestACallerThatLeavesDuringAHoldEndsItsPlan(t *testing.T) {
 			t.Errorf("the plan outlived %s", name)
 		}
 	}
+}
+
+func TestNoFrameReachesAStreamThatTheBackendClosedBeforeAHold(t *testing.T) {
+	_, caller, server := connectHTTP2(t, ebbtest.Enhanced(t, "heavy", large))
+	caller.ask(server, 1, "/predict")
+	server.headers(1, true, ":status", "200")
+	caller.until("DATA 1")
+	for range 2 { // The second time, the front has forgotten the stream too.
+		_ = caller.WriteWindowUpdate(1, 1)
+		_ = caller.WriteRSTStream(1, http2.ErrCodeCancel)
+	}
+	if seen := caller.settle(server); len(seen) > 1 {
+		t.Errorf("the backend got %q", seen)
+	}
+
+	caller.headers(3, false, ":method", http.MethodPost, ":path", "/upload")
+	server.until("HEADERS 3")
+	server.headers(3, true, ":status", "202")
+	caller.until("HEADERS 3 end")
+	_ = caller.WriteRSTStream(3, http2.ErrCodeCancel)
+	caller.flush()
+	server.until("RST_STREAM 3")
 }

@@ -18,6 +18,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternfeed/ebb/ebbtest"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
 // These are the ways in which one call has spoiled others, or has fared worse than it would directly.
@@ -167,4 +168,25 @@ func TestCallsThatWaitForAStalledBackendKeepNoBodiesOnceTheirCallersHaveLeft(t *
 		eventually(t, "the freeing of the bodies", func() bool { return heap() < before+3<<20 })
 		backend.Close()
 	}
+}
+
+func TestNoHeadIsTooLargeForNginxUnlessBaselinesOwnIs(t *testing.T) {
+	eachHTTP(t, func(t *testing.T, client *http.Client) {
+		for _, c := range []struct {
+			baseline, plan int
+			want           string
+		}{{0, 3 << 10, "heavy:"}, {0, 5 << 10, "light:"}, {3960, 3960, "light:"}, {6 << 10, 5 << 10, "heavy:"}} {
+			_, addr := startFront(t, serveHTTP(t, func(w http.ResponseWriter, _ *http.Request) {
+				w.Header().Set("Why", strings.Repeat("a", c.baseline))
+				_, _ = io.WriteString(w, "light:")
+			}), ebbtest.Enhanced(t, "heavy", stage(func(ctx context.Context, method string, in, out proto.Message) error {
+				proto.Merge(out, &pb.TunnelResponse{Headers: []*pb.TunnelHeader{{Name: "Why", Value: []byte(strings.Repeat("a", c.plan))}}})
+				return heavy(ctx, method, in, out)
+			})))
+			h, got := post(t, client, addr+"/predict", nil)
+			if size := len("HTTP/1.1 200 OK\r\n\r\n") + sizeOf(h, textPerField); got != c.want || size > 4<<10 && c.baseline < 4<<10 {
+				t.Errorf("for %+v came %q, with a head of %d bytes", c, got, size)
+			}
+		}
+	})
 }

@@ -1,6 +1,7 @@
 package front
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"strings"
@@ -65,6 +66,8 @@ const (
 	maxFieldBytes, maxFields = 8 << 10, 100
 	// The front's own labels and framing need some of each.
 	labelBytes, labelFields = 1 << 10, 10
+	// nginx takes a head of one page, as HTTP/1 writes it. A plan's leaves room for the labels, and any for its first line and framing.
+	maxHeadText, labelText, framingText = 4 << 10, 640, 96
 )
 
 // answer is a plan's whole answer.
@@ -74,10 +77,40 @@ type answer struct {
 	body            []byte
 }
 
+// answerSize is the length of an answer's header in HTTP/1, and of its body.
+type answerSize struct{ head, body int }
+
+// noteWhole takes the size of baseline's answer, once that has ended.
+func (c *call) noteWhole(size answerSize) {
+	c.size = size
+	close(c.sized)
+}
+
+// baselineSize waits for baseline's answer. A caller that cannot take as much fails without a plan too.
+func (c *call) baselineSize(ctx context.Context) answerSize {
+	select {
+	case <-c.sized:
+		return c.size
+	case <-ctx.Done():
+		return answerSize{}
+	}
+}
+
+// headRoom is the longest head that the caller is known to take: nginx's page, or else baseline's with its labels.
+func (c *call) headRoom(ctx context.Context) int {
+	if head := c.baselineSize(ctx).head; head > maxHeadText {
+		return head + labelText + framingText
+	}
+	return maxHeadText
+}
+
 // check keeps back an answer that is no success, or for whose headers the caller would fail the request.
-func (c *call) check(a *answer) error {
+func (c *call) check(ctx context.Context, a *answer) error {
 	if c.opening(a.status, a.header.Get("Content-Type"), a.header.Get("Grpc-Status")) == failed || c.ending(a.trailer.Get("Grpc-Status")) == failed {
 		return fmt.Errorf("the answer is not one success: %d %s, %.64q: %.200q", a.status, http.StatusText(a.status), a.header.Get("Content-Type"), a.body)
+	}
+	if size, room := sizeOf(a.header, textPerField), maxHeadText-labelText-framingText; size > room && size+labelText+framingText > c.headRoom(ctx) {
+		return fmt.Errorf("the answer's headers have %d bytes, and a proxy such as nginx has room for %d", size, room)
 	}
 	for _, header := range []http.Header{a.header, a.trailer} {
 		var size, count int

@@ -12,6 +12,9 @@ import (
 // reconnectsWithin is how long after a hold has given way a new connection is put down to holds.
 const reconnectsWithin = 5 * time.Second
 
+// One in shrinkEvery new connections takes the place of two.
+const shrinkEvery = 8
+
 // pools keeps holds from growing HTTP/1 callers' pools for good.
 //
 // A held answer occupies its connection, so the caller opens another, and each has one to the backend, where it may
@@ -23,7 +26,8 @@ type pools struct {
 
 	mu      sync.Mutex
 	holds   []*exchange // those with an idle backend connection, oldest first
-	gaveWay time.Time   // when one last did
+	joins   int
+	gaveWay time.Time // when a hold last did
 }
 
 // reconnects is what new connections have cost one route's baseline.
@@ -40,7 +44,7 @@ func (p *pools) of(on *route) *reconnects {
 	return r.(*reconnects)
 }
 
-// hold notes that an answer waits for its plan, unless the verdict has come first.
+// hold notes that an answer may wait for a plan, unless the verdict has come first.
 func (p *pools) hold(x *exchange) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -60,16 +64,26 @@ func (p *pools) unhold(x *exchange) {
 }
 
 // join gives a caller's connection the place of its host's newest hold, whose own caller will need it last.
+// Now and then it takes a second, or holds would keep in use for ever what a burst has added.
 func (p *pools) join(caller *visitor, now time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for i, x := range slices.Backward(p.holds) {
-		if x.host().Equal(caller.host()) {
-			x.displaced, p.gaveWay, p.holds = true, now, slices.Delete(p.holds, i, i+1)
-			x.backends.take(x.visitor).release()
-			return
+	if p.displaceLocked(caller, now) {
+		if p.joins++; p.joins%shrinkEvery == 0 {
+			p.displaceLocked(caller, now)
 		}
 	}
+}
+
+func (p *pools) displaceLocked(by *visitor, now time.Time) bool {
+	for i, x := range slices.Backward(p.holds) {
+		if x.call.planned.Load() && x.host().Equal(by.host()) {
+			x.displaced, p.gaveWay, p.holds = true, now, slices.Delete(p.holds, i, i+1)
+			x.backends.take(x.visitor).release()
+			return true
+		}
+	}
+	return false
 }
 
 // churning reports whether holds are making callers reconnect.

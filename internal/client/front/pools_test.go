@@ -1,9 +1,13 @@
 package front
 
 import (
+	"bufio"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -103,4 +107,58 @@ func TestTheLongestIdleCallerThatTheBackendHasClosedMakesRoom(t *testing.T) {
 		t.Error("it was not closed:", err)
 	}
 	callers[0].send(plainGet).wantKept(t, "")
+}
+
+func TestHoldsCostAPoolThatDoesNotGrowNoConnection(t *testing.T) {
+	f, addr := startFront(t, numbering(t, ""), holding(t, 10*time.Millisecond, stuck))
+	var pool []wire
+	for i := range 8 {
+		pool = append(pool, caller(t, addr))
+		for range 2 {
+			pool[i].send(plainGet).wantKept(t, fmt.Sprint(i+1))
+		}
+	}
+	for range 5 {
+		for _, w := range pool {
+			w.send(emptyPost)
+		}
+		for _, w := range pool {
+			if closing, _, _ := w.answer(t); closing {
+				t.Fatal("a hold has cost a connection")
+			}
+		}
+		awaitIdle(t, f, len(pool))
+	}
+}
+
+func TestPlansRestWhenTheConnectionsThatHoldsAddAreSlowToSetUp(t *testing.T) {
+	var setup atomic.Int64
+	f, addr := startFront(t, serveTCP(t, func(server *net.TCPConn) {
+		time.Sleep(time.Duration(setup.Load()))
+		for in := bufio.NewReader(server); ; {
+			if _, err := http.ReadRequest(in); err != nil {
+				return
+			}
+			_, _ = io.WriteString(server, lightAnswer)
+		}
+	}), holding(t, time.Hour, stuck))
+	unplanned, w := strings.Replace(emptyPost, "Host", "Ebb-Size: bad\r\nHost", 1), caller(t, addr)
+	for range 50 {
+		began := time.Now()
+		w.send(unplanned).wantKept(t, "light")
+		setup.Store(max(setup.Load(), int64(2*time.Since(began))))
+	}
+	w.send(emptyPost)
+	awaitHolds(t, f, 1)
+	eventually(t, "a rest", func() bool {
+		caller(t, addr).send(unplanned).wantKept(t, "light")
+		setup.Add(int64(time.Millisecond))
+		return f.pools.resting(time.Now())
+	})
+	for range 3 { // The rest must outlast the requests that are yet to be counted.
+		caller(t, addr).send(unplanned).wantKept(t, "light")
+	}
+	if _, h, _ := caller(t, addr).send(emptyPost).answer(t); h.Get(reasonHeader) != "crowded" {
+		t.Errorf("%v", h)
+	}
 }

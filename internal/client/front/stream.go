@@ -29,8 +29,10 @@ type stream struct {
 	// cancel ends the race's plan and its hold.
 	cancel   context.CancelFunc
 	released bool
+	silence  *time.Timer // see limitSilence
 	// held is the data that has come in the race, and advanced the window that the backend has had ahead of the caller's.
 	held, advanced int64
+	headSize       int
 	verdict        verdict // its labels are cleared once they are sent
 }
 
@@ -64,7 +66,7 @@ func (h *http2Pair) take(id uint32, p piece) {
 		h.refund(0, len(p.data))
 		return
 	}
-	s.answered = s.answered || p.end
+	s.answered, h.backendSpoke = s.answered || p.end, time.Now()
 	switch {
 	case p.informational():
 		h.toCaller.writeHeaders(http2.HeadersFrameParam{StreamID: s.id, EndStream: p.end}, p.fields)
@@ -85,6 +87,9 @@ func (h *http2Pair) take(id uint32, p piece) {
 }
 
 func (h *http2Pair) settle(s *stream, v verdict) {
+	if s.silence != nil {
+		s.silence.Stop()
+	}
 	if s.state == gone {
 		return
 	}
@@ -141,7 +146,7 @@ func (h *http2Pair) pump(s *stream) {
 	for ; len(s.queue) > 0; s.queue = s.queue[1:] {
 		switch p := &s.queue[0]; p.kind {
 		case http2.FrameHeaders:
-			h.toCaller.writeHeaders(http2.HeadersFrameParam{StreamID: s.id, EndStream: p.end}, s.labelled(p.fields))
+			h.toCaller.writeHeaders(http2.HeadersFrameParam{StreamID: s.id, EndStream: p.end}, s.labelled(p.fields, h.fieldBytes))
 		case http2.FrameData:
 			if !h.writeData(s, p) {
 				h.starved[s] = struct{}{}
@@ -175,12 +180,12 @@ func (h *http2Pair) feedStarved() {
 }
 
 // labelled puts the verdict's labels on the first headers, in place of any Ebb headers of the backend's.
-func (s *stream) labelled(fields []hpack.HeaderField) []hpack.HeaderField {
+func (s *stream) labelled(fields []hpack.HeaderField, fieldBytes int) []hpack.HeaderField {
 	if s.verdict.labels == nil {
 		return fields
 	}
 	fields = withoutEbbFields(fields)
-	for _, l := range s.verdict.labels {
+	for _, l := range fitting(s.verdict.labels, headerOf(fields), fieldBytes) {
 		// Each token is new, and would only push useful fields out of the table.
 		fields = append(fields, hpack.HeaderField{Name: strings.ToLower(l.name), Value: l.value, Sensitive: l.name == tokenHeader})
 	}

@@ -109,3 +109,10 @@ func TestAnInterimAnswerGrantsNoUpgrade(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOfferOfTLSCostsNoPlan(t *testing.T) {
+	w := connect(t, ebbtest.Enhanced(t, "heavy", heavy), strings.Replace(emptyPost, "Host", "Connection: Upgrade\r\nUpgrade: TLS/1.2\r\nHost", 1))
+	w.expect(t, emptyPost)
+	_, _ = io.WriteString(w.server, lightAnswer)
+	w.wantKept(t, "heavy:")
+}

@@ -39,6 +39,7 @@ type Slots struct {
 	// silent counts baseline's streams that are open and idle.
 	silent   int
 	answered time.Time // when a baseline call last was
+	doubts   doubts
 	// entries counts Ebb's own calls. Those up to writtenOff are no longer in own, since a call has waited for them in vain.
 	entries, writtenOff uint64
 	// connected counts baseline's connections.

@@ -76,3 +76,19 @@ func TestARefusalThatEbbHadNoPartInLowersNoLimit(t *testing.T) {
 		t.Errorf("the limit is %d", s.limit)
 	}
 }
+
+func TestRefusalsThatComeOnlyWhenTheServerIsFullTeachItsLimit(t *testing.T) {
+	for name, between := range map[string]func(*Slots){"full": func(*Slots) {}, "moody": func(s *Slots) { s.Baseline().Answered() }} {
+		s := New(12, nil)
+		for range 3 {
+			extra(t, s)
+		}
+		for range enoughDoubts {
+			between(s)
+			s.Baseline().MaybeRefused()
+		}
+		if waits := s.Baseline().MustWait(); waits != (name == "full") {
+			t.Errorf("before a %s server, the next call waits: %v", name, waits)
+		}
+	}
+}

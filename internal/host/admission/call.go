@@ -124,9 +124,29 @@ func (c *Call) Refused() {
 	})
 }
 
+// doubts are the refusals beside Ebb's own calls since the server last served a call behind as many.
+type doubts struct{ count, ahead int }
+
+// enoughDoubts in a row are taken to show the server's limit.
+const enoughDoubts = 4
+
+// MaybeRefused is Refused for an answer that applications also give for reasons of their own. Those come however full the server is.
+func (c *Call) MaybeRefused() {
+	c.end(func(s *Slots) {
+		if c.ownAhead == 0 {
+			s.doubts = doubts{}
+		} else if s.doubts = (doubts{s.doubts.count + 1, max(s.doubts.ahead, c.ahead)}); s.doubts.count == enoughDoubts {
+			s.limit, s.doubts = min(s.limit, max(s.doubts.ahead, s.accepted)), doubts{}
+		}
+	})
+}
+
 // Answered ends a call that the server has served.
 func (c *Call) Answered() {
 	c.end(func(s *Slots) {
+		if c.ahead >= s.doubts.ahead {
+			s.doubts = doubts{}
+		}
 		if s.answered = time.Now(); c.state == prompt && c.ahead == c.promptAhead {
 			s.accepted = max(s.accepted, c.ahead+1)
 			s.limit = min(max(s.limit, c.ahead+1), s.declared)

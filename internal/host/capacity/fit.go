@@ -32,6 +32,7 @@ const fixedTerm, callsTerm, firstStageTerm = 0, 1, 2
 type grouping struct {
 	spread  float64
 	stages  []Stage
+	pooled  bool          // the stages share one term
 	quick   time.Duration // a quick call's time
 	longest time.Duration // no batch counts as longer, since it met a stall
 	groups  []group       // in the order of their first calls
@@ -102,19 +103,26 @@ func groupings(history []sample) (all []*grouping) {
 	times := make([]time.Duration, len(history))
 	for i, c := range history {
 		if times[i] = c.answered.Sub(c.sent); !slices.Contains(stages, c.stage) {
-			if stages = append(stages, c.stage); len(stages) > mostStages {
-				return nil
-			}
+			stages = append(stages, c.stage)
 		}
 	}
 	slices.Sort(times)
 	for _, spread := range spreads {
-		g := &grouping{spread: spread, stages: stages, quick: times[len(times)/20], longest: 3 * times[len(times)*3/4]}
-		if g.cut(history); len(g.judged) > 2*(firstStageTerm+len(stages)) {
+		g := &grouping{spread: spread, stages: stages, pooled: len(stages) > mostStages, quick: times[len(times)/20], longest: 3 * times[len(times)*3/4]}
+		if g.cut(history); len(g.judged) > 2*g.terms() {
 			all = append(all, g)
 		}
 	}
 	return all
+}
+
+func (g *grouping) terms() int { return g.termOf(g.stages[len(g.stages)-1]) + 1 }
+
+func (g *grouping) termOf(stage Stage) int {
+	if g.pooled {
+		return firstStageTerm
+	}
+	return firstStageTerm + slices.Index(g.stages, stage)
 }
 
 func (g *grouping) gap() time.Duration { return time.Duration(g.spread * float64(g.quick)) }
@@ -125,13 +133,13 @@ func (g *grouping) cut(history []sample) {
 		for n < len(history) && history[n].answered.Sub(history[n-1].answered) < g.gap() {
 			n++
 		}
-		b := group{calls: history[:n], first: history[0].sent, end: history[n-1].answered, terms: make([]float64, firstStageTerm+len(g.stages))}
+		b := group{calls: history[:n], first: history[0].sent, end: history[n-1].answered, terms: make([]float64, g.terms())}
 		if b.terms[callsTerm] = float64(n); g.spread > 0 {
 			b.terms[fixedTerm] = 1
 		}
 		for _, c := range b.calls {
 			b.first, b.last = min(b.first, c.sent), max(b.last, c.sent)
-			b.terms[firstStageTerm+slices.Index(g.stages, c.stage)] += c.units
+			b.terms[g.termOf(c.stage)] += c.units
 		}
 		g.groups, g.ends, history = append(g.groups, b), append(g.ends, b.end), history[n:]
 	}
@@ -139,7 +147,7 @@ func (g *grouping) cut(history []sample) {
 	for g.judged = g.groups; len(g.judged) > 0 && g.judged[0].first < g.ends[0]; {
 		g.judged = g.judged[1:]
 	}
-	g.normal = newNormalEquations(firstStageTerm + len(g.stages))
+	g.normal = newNormalEquations(g.terms())
 	for _, b := range g.judged {
 		g.normal.add(b.terms)
 	}
@@ -167,8 +175,8 @@ func (g *grouping) try(workers int, delay time.Duration) *shape {
 		layout: layout{workers, g.spread}, gap: g.gap(), size: 1, limited: true, delay: delay,
 		fixed: time.Duration(costs[fixedTerm]), perCall: time.Duration(costs[callsTerm]), perUnit: map[Stage]float64{},
 	}
-	for i, stage := range g.stages {
-		s.perUnit[stage] = costs[firstStageTerm+i]
+	for _, stage := range g.stages {
+		s.perUnit[stage] = costs[g.termOf(stage)]
 	}
 	var calls, work float64
 	for i := range g.judged {

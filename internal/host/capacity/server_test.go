@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -31,6 +32,8 @@ type bench struct {
 	// busy is the workers' real time, and used what the calls were charged.
 	busy, used time.Duration
 	served     int
+	// Calls are of so many plans in turn, if it is set.
+	plans, made int
 }
 
 type answer struct {
@@ -45,6 +48,9 @@ func newBench(b build, slots int, seed uint64) *bench {
 func (b *bench) call() {
 	if len(b.calls) < b.slots {
 		c := &Call{Units: math.Exp(0.4*b.rand.NormFloat64() - 0.08)}
+		if b.made++; b.plans > 0 {
+			c.Stage.Plan = strconv.Itoa(b.made % b.plans)
+		}
 		b.Send(b.now, c)
 		b.queue = append(b.queue, c)
 	}
@@ -207,5 +213,16 @@ func TestTwoBatchesThatAreAnsweredTogetherAreNotALargerOne(t *testing.T) {
 	}
 	if !b.Known() || b.shape.most() != 4 {
 		t.Errorf("batches of 4 were taken for %+v", b.shape)
+	}
+}
+
+func TestAServerThatManyPlansShareIsLearned(t *testing.T) {
+	for _, plans := range []int{mostStages, 40, 256} {
+		b := newBench(build{1, 16, 30 * ms, 3 * ms}, 32, 1)
+		b.plans = plans
+		b.serve(2000)
+		if b.serve(1000); !b.Known() || b.Workers() != 1 || math.Abs(float64(b.used)/float64(b.busy)-1) > 0.1 {
+			t.Errorf("with %d plans, it learned %+v, and charged %v for %v", plans, b.shape, b.used, b.busy)
+		}
 	}
 }

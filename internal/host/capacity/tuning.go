@@ -7,7 +7,7 @@ const (
 	// A shape rests on the last leastHistory calls, or historyPerSlot for each slot, up to mostHistory.
 	// It is first fitted to firstFit calls, and again whenever half of the history is new.
 	leastHistory, historyPerSlot, mostHistory, firstFit = 256, 8, 2048, 32
-	// A history with over mostStages kinds of call is not fitted.
+	// Over mostStages kinds of call are too many for a history to tell apart, so they share one cost.
 	mostStages = 16
 
 	// A layout or a delay replaces the present one if it has under betterShare of its misfit, and betterBy less.

@@ -22,6 +22,8 @@ type calls struct {
 	// With slots, a call may wait, until ctx ends.
 	slots *admission.Slots
 	ctx   context.Context
+	// secure is whether the caller speaks TLS.
+	secure bool
 
 	// protocol is how to read what follows, once the connection has left HTTP/1.
 	protocol atomic.Pointer[protocol]
@@ -44,9 +46,11 @@ type call struct {
 	sent bool
 }
 
-// finish ends a call whose answer is whole. An HTTP/1 refusal says nothing of the server's room, since applications answer so for reasons of their own.
+// finish ends a call whose answer is whole.
 func (k call) finish(refused bool) {
-	if !refused {
+	if refused {
+		k.slot.MaybeRefused()
+	} else {
 		k.slot.Answered()
 	}
 	k.End()

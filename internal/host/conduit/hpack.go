@@ -26,18 +26,21 @@ type headerFilter struct {
 	decoder BlockDecoder
 	kept    []hpack.HeaderField // of the current block
 	size    int
-	dropped bool
+	changed bool
 
 	encoder *hpack.Encoder // nil while blocks pass as they are
 	block   bytes.Buffer
 }
 
-func newHeaderFilter() *headerFilter {
+// newHeaderFilter also changes the scheme of a caller whose TLS has been taken off.
+func newHeaderFilter(secure bool) *headerFilter {
 	h := new(headerFilter)
 	h.decoder.Decoder = hpack.NewDecoder(initialTableSize, func(f hpack.HeaderField) {
 		switch h.size += int(f.Size()); {
 		case strings.HasPrefix(f.Name, ownPrefix):
-			h.dropped = true
+			h.changed = true
+		case secure && InPlainText(f) != f:
+			h.kept, h.changed = append(h.kept, InPlainText(f)), true
 		case h.size <= maxBlock:
 			h.kept = append(h.kept, f)
 		}
@@ -52,7 +55,7 @@ func (h *headerFilter) pass(t *tap, first http2.FrameHeader) error {
 	if err != nil {
 		return err
 	}
-	if h.dropped && h.encoder == nil {
+	if h.changed && h.encoder == nil {
 		h.encoder = hpack.NewEncoder(&h.block)
 		h.encoder.SetMaxDynamicTableSize(0)
 	}
@@ -129,4 +132,12 @@ func (h *headerFilter) explain(err error) error {
 		return errOutOfStep
 	}
 	return err
+}
+
+// InPlainText is a request's field as it should be once TLS has been taken off. Some servers refuse a scheme that is not their connection's.
+func InPlainText(f hpack.HeaderField) hpack.HeaderField {
+	if f.Name == ":scheme" && f.Value == "https" {
+		f.Value = "http"
+	}
+	return f
 }

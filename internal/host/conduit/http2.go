@@ -53,7 +53,7 @@ func (c *calls) http2Requests(t *tap) (err error) {
 	}
 	t.advance(len(http2Preface))
 	t.limit = maxBlock
-	headers := newHeaderFilter()
+	headers := newHeaderFilter(c.secure)
 	defer func() { err = headers.explain(err) }()
 	t.hold = func([]byte) bool { return true } // Only a part of a frame's header, or of a block of headers, is ever unparsed.
 	for newest := uint32(0); ; {

@@ -36,9 +36,10 @@ type end struct {
 func (c *Conduit) newPair(caller net.Conn, backend Dialed) *pair {
 	ResetUnlessEnded(caller)
 	ResetUnlessEnded(backend.Conn)
+	_, secure := caller.(*tls.Conn)
 	return &pair{
 		caller: end{Conn: caller, ahead: backend.Ahead}, backend: end{Conn: backend.Conn},
-		calls: calls{counter: c.calls, slots: c.Slots, ctx: c.ctx},
+		calls: calls{counter: c.calls, slots: c.Slots, ctx: c.ctx, secure: secure},
 	}
 }
 

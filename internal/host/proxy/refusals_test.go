@@ -245,3 +245,16 @@ func TestTheConnectionOfAHeldCallDoesNotLookIdle(t *testing.T) {
 		}
 	}
 }
+
+func TestAFewRefusalsOverHTTP1TeachTheBackendsLimit(t *testing.T) {
+	t.Parallel()
+	r := startRefusing(t, 8, false)
+	for range 4 {
+		r.crowd(0, func() bool { return false })
+		time.Sleep(5 * slotLag)
+	}
+	eventually(t, "a call that is held and served", func() bool {
+		began := time.Now()
+		return r.crowd(0, func() bool { return time.Since(began) > 200*time.Millisecond })
+	})
+}

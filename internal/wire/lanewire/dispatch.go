@@ -1,6 +1,7 @@
 package lanewire
 
 import (
+	"context"
 	"fmt"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -63,9 +64,9 @@ func CallOf(job *pb.Job) (*pb.LaneCall, error) {
 		if int(c.Step) >= len(job.Replies) || link.Unmarshal(job.Replies[c.Step], &reply) != nil {
 			return nil, fmt.Errorf("step %d has no reply to carry a field from", c.Step)
 		}
-		answer, err := decompress(reply.Payload, reply.Compressor, MaxFrame)
+		answer, err := decompress(context.Background(), reply.Payload, reply.Compressor, MaxFrame)
 		if err == nil {
-			call.Payload, err = decompress(call.Payload, call.Compressor, MaxFrame)
+			call.Payload, err = decompress(context.Background(), call.Payload, call.Compressor, MaxFrame)
 		}
 		if err != nil {
 			return nil, err

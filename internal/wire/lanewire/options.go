@@ -18,11 +18,24 @@ import (
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
+// OnBehalf is the option of a call that is passed on for another caller, whom the server should see and not Ebb.
+type OnBehalf struct {
+	grpc.EmptyCallOption
+	Authority, UserAgent string
+}
+
+// CallerOf returns for whom a call with this incoming metadata was passed on, if it was.
+func CallerOf(incoming metadata.MD) (caller OnBehalf, passedOn bool) {
+	caller = OnBehalf{Authority: strings.Join(incoming[":authority"], ""), UserAgent: strings.Join(incoming["user-agent"], "")}
+	return caller, caller.UserAgent != userAgent
+}
+
 // options is what a call's grpc.CallOptions ask of it before its end.
 type options struct {
 	codec                 codec
 	compressor, authority string
 	maxSend, maxReceive   int
+	userAgent             *string // nil for the lane's own
 	waitForReady          bool
 	credentials           credentials.PerRPCCredentials
 }
@@ -50,6 +63,8 @@ func readOptions(r Request) (options, error) {
 			o.waitForReady = !option.FailFast
 		case grpc.AuthorityOverrideCallOption:
 			o.authority = option.Authority
+		case OnBehalf:
+			o.authority, o.userAgent = option.Authority, &option.UserAgent
 		case grpc.PerRPCCredsCallOption:
 			o.credentials = option.Creds
 		}

@@ -55,7 +55,10 @@ func (c *Outgoing) encode(secure bool) (err error) {
 		return err
 	}
 	*call = pb.LaneCall{Method: r.Method, Metadata: pack(md), Codec: opts.codec.name, Compressor: opts.compressor, Authority: opts.authority}
-	if call.Payload, err = compress(plain, opts.compressor); err != nil {
+	if opts.userAgent != nil {
+		call.Metadata = append(call.Metadata, []byte("user-agent"), []byte(*opts.userAgent))
+	}
+	if call.Payload, err = compress(c.ctx, plain, opts.compressor); err != nil {
 		return err
 	}
 	if err := within(call.Payload, opts.maxSend); err != nil {
@@ -71,7 +74,7 @@ func (c *Outgoing) encode(secure bool) (err error) {
 // End decodes the reply, unless err says why there is none, and returns how the call ended.
 func (c *Outgoing) End(reply *pb.LaneReply, err error) error {
 	if err == nil {
-		err = read(reply, c.request.Out, c.opts, c.observers)
+		err = read(c.ctx, reply, c.request.Out, c.opts, c.observers)
 	}
 	recycle(c.Encoded)
 	c.observers.end(err)
@@ -79,7 +82,7 @@ func (c *Outgoing) End(reply *pb.LaneReply, err error) error {
 	return err
 }
 
-func read(reply *pb.LaneReply, out any, opts options, o observers) error {
+func read(ctx context.Context, reply *pb.LaneReply, out any, opts options, o observers) error {
 	o.tell(func() stats.RPCStats {
 		return &stats.InHeader{Client: true, Header: unpack(reply.Header), Compression: reply.Compressor}
 	})
@@ -87,7 +90,7 @@ func read(reply *pb.LaneReply, out any, opts options, o observers) error {
 	if err := ErrorOf(reply); err != nil {
 		return err
 	}
-	plain, err := decompress(reply.Payload, reply.Compressor, opts.maxReceive)
+	plain, err := decompress(ctx, reply.Payload, reply.Compressor, opts.maxReceive)
 	if err == nil {
 		err = opts.codec.unmarshal(plain, out)
 	}

@@ -3,6 +3,7 @@ package lanewire
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"io"
 	"reflect"
 
@@ -72,7 +73,7 @@ func (c codec) unmarshal(b []byte, v any) (err error) {
 }
 
 // compress returns b as it is for a compressor of "".
-func compress(b []byte, compressor string) ([]byte, error) {
+func compress(ctx context.Context, b []byte, compressor string) ([]byte, error) {
 	if compressor == "" {
 		return b, nil
 	}
@@ -83,7 +84,7 @@ func compress(b []byte, compressor string) ([]byte, error) {
 	var packed bytes.Buffer
 	w, err := c.Compress(&packed)
 	if err == nil {
-		_, err = w.Write(b)
+		_, err = io.Copy(w, sliced(ctx, b))
 		err = cmp.Or(err, w.Close())
 	}
 	if err != nil {
@@ -93,13 +94,13 @@ func compress(b []byte, compressor string) ([]byte, error) {
 }
 
 // decompress fails for a message that is, or would grow, over limit.
-func decompress(b []byte, compressor string, limit int) ([]byte, error) {
+func decompress(ctx context.Context, b []byte, compressor string, limit int) ([]byte, error) {
 	if compressor != "" {
 		c := encoding.GetCompressor(compressor)
 		if c == nil {
 			return nil, status.Errorf(codes.Unimplemented, "no decompressor named %.40q is registered", compressor)
 		}
-		r, err := c.Decompress(bytes.NewReader(b))
+		r, err := c.Decompress(sliced(ctx, b))
 		if err == nil {
 			if closer, ok := r.(io.Closer); ok {
 				defer closer.Close()

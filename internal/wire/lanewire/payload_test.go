@@ -11,12 +11,12 @@ import (
 )
 
 func TestAMessageThatWouldGrowPastTheLimitIsRefused(t *testing.T) {
-	packed, err := compress(make([]byte, 1001), gzip.Name)
+	packed, err := compress(t.Context(), make([]byte, 1001), gzip.Name)
 	if err != nil || len(packed) > 100 {
 		t.Fatal(len(packed), err)
 	}
 	for limit, want := range map[int]codes.Code{1000: codes.ResourceExhausted, 1001: codes.OK} {
-		if _, err := decompress(packed, gzip.Name, limit); status.Code(err) != want {
+		if _, err := decompress(t.Context(), packed, gzip.Name, limit); status.Code(err) != want {
 			t.Errorf("with a limit of %d: %v", limit, err)
 		}
 	}

@@ -106,7 +106,10 @@ func (s *Services) metadataOf(call *pb.LaneCall) metadata.MD {
 		return *last
 	}
 	md := unpack(call.Metadata)
-	md[":authority"], md["content-type"], md["user-agent"] = []string{call.Authority}, []string{contentTypeOf(call.Codec)}, []string{userAgent}
+	md[":authority"], md["content-type"] = []string{call.Authority}, []string{contentTypeOf(call.Codec)}
+	if md["user-agent"] == nil {
+		md["user-agent"] = []string{userAgent}
+	}
 	if bare {
 		s.bare.Store(&md)
 	}
@@ -121,7 +124,7 @@ func (s *Services) answer(ctx context.Context, call *pb.LaneCall, o observers) (
 	if !known && other == nil {
 		return nil, status.Errorf(codes.Unimplemented, "unknown method %.200q", call.Method)
 	}
-	in, err := decompress(call.Payload, call.Compressor, MaxEncoded)
+	in, err := decompress(ctx, call.Payload, call.Compressor, MaxEncoded)
 	if err != nil {
 		return nil, err
 	}
@@ -153,7 +156,7 @@ func (s *Services) answer(ctx context.Context, call *pb.LaneCall, o observers) (
 	if err != nil {
 		return nil, err
 	}
-	packed, err := compress(plain, call.Compressor)
+	packed, err := compress(ctx, plain, call.Compressor)
 	o.sent(out, plain, packed)
 	return packed, err
 }
