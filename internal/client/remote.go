@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/client/choose"
+	"github.com/lanternfeed/ebb/internal/client/room"
 )
 
 // Remote is a context for Do, for a request that another process serves. That process runs baseline and holds
@@ -23,8 +24,8 @@ type Remote struct {
 	Settle func(v Verdict, tail time.Duration) Reply
 	// Starved says that Do is not given all of the request's plans, since the process has no CPU for some.
 	Starved bool
-	// Crowded is what the request was told as it entered the Process's Room.
-	Crowded float64
+	// Seat is the request's, in the Process's Room.
+	Seat room.Seat
 }
 
 // Hold says how long a reply may wait for its Verdict, and what it carries if none comes.
@@ -45,8 +46,8 @@ type Reply struct {
 	Enhanced, BaselineFailed bool
 	Took, Held               time.Duration
 	Token                    string
-	// Stores are those that a remote baseline read.
-	Stores []string
+	// Reads are those of a remote baseline.
+	Reads Reads
 }
 
 // announceLocked tells a remote request of the attempt that has just begun.
@@ -82,11 +83,8 @@ func (c *Client) settle(remote *Remote, d *choose.Decision, in *choose.Input, v 
 	v.Token = c.signAhead(d, in.User, v.Ending)
 	cutoff, safe := d.Terms.Cutoffs(in.Endpoint)
 	reply := remote.Settle(v, max(cutoff, safe))
-	if len(reply.Stores) > 0 {
-		reader := c.watchReads(context.Background(), d.Terms, in.Endpoint)
-		for _, store := range reply.Stores {
-			_ = Read(reader, store, func() error { return nil })
-		}
+	if isWatched(d, in) {
+		c.meterReads(in.Endpoint, reply.Reads)
 	}
 	switch {
 	case reply.BaselineFailed && v.Plan != "":

@@ -22,6 +22,7 @@ type request struct {
 	hints    [len(scenario.ExtraPlans)]choose.Hint
 	decision choose.Decision
 	attempt  *attempt
+	seat     room.Seat
 	// dropped is the first choice, if work on it had begun when it gave way.
 	dropped scenario.Plan
 
@@ -29,7 +30,8 @@ type request struct {
 	other *scenario.OtherService
 
 	// baseline is its present stage.
-	baseline round
+	baseline   round
+	stageBegan mono.Time
 	// used lists the hosts that baseline has called. Unless it was rerouted, the trace knows them.
 	used         []int32
 	fewUsed      [6]int32
@@ -75,7 +77,7 @@ func (r *request) begin() {
 	if c.cell.fleet.Scenario.Service.FanOut == scenario.AllShards {
 		r.input.Shards = c.cell.shardNames
 	}
-	r.decision = c.decide(&r.input)
+	r.decision = c.decide(&r.input, &r.seat)
 	place.VetTime(&r.decision, c.now.Sub(r.start()))
 	c.cell.begun++
 	r.baseline.done = r.bound.stageEnded
@@ -111,9 +113,7 @@ func (r *request) ended(a *attempt) {
 func (r *request) run(stage scenario.Stage) {
 	b := &r.baseline
 	b.request, b.key, b.stage, b.cost = r, r.ID, stage, r.stageCost(scenario.Baseline, stage)
-	if stage == scenario.StageFeature {
-		r.noteStore()
-	}
+	r.stageBegan = r.client.now
 	b.start()
 }
 
@@ -121,6 +121,8 @@ func (r *request) stageEnded(ok bool) {
 	stage := r.baseline.stage
 	if !ok {
 		r.fail(stage.String() + ": no host answered")
+	} else if stage == scenario.StageFeature {
+		r.noteStore()
 	}
 	switch {
 	case r.over:
@@ -233,7 +235,7 @@ func (r *request) finish(ending choose.Reason) raw.Request {
 		if r.hold != nil {
 			c.room.Unhold(c.now, r.hold)
 		}
-		c.room.Leave(c.now)
+		c.room.Leave(c.now, &r.seat, 0)
 		c.requests--
 	}
 	row := raw.NewRequest(c.cell.fleet.Scenario, &r.Request)

@@ -46,6 +46,9 @@ type Input struct {
 	Barred bool
 	// Crowded is the chance that the request must do without a plan, because its process could not hold its reply.
 	Crowded float64
+	// Partial says that this is one of several calls that a request makes in a row. The earlier ones were held for HeldBefore.
+	Partial    bool
+	HeldBefore time.Duration
 	// Stalls are the process's own, or nil.
 	Stalls *Stalls
 	// Has reports whether the caller can run a plan. Nil means all of them.
@@ -164,8 +167,8 @@ type Stage struct {
 	// Or is another pool that can run the stage, or "".
 	Or   string
 	Kind pb.StageKind
-	// SlowRead is how long a read of a Store may take.
-	SlowRead time.Duration
+	// SlowRead is how long a read of a Store may take. SlowLoneRead is that for baselines of one round trip, or 0.
+	SlowRead, SlowLoneRead time.Duration
 	// Sharded and Reserved describe Pool.
 	Sharded, Reserved bool
 	// Cost is the learned CPU time per unit of size.

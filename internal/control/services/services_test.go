@@ -35,12 +35,23 @@ plans:
 // tenant is one service's clients. Its plan has the service's name.
 type tenant struct {
 	name, zone, shard string
+	segment, cell     string
 	rate, unit        float64
 	endpoints         int
 	chooser           *choose.Chooser
 	meter             *meter.Client
 	terms             *pb.Terms
 	attempts          float64 // a second, in the last run
+	// These may be nil. prepare changes a request, and end what becomes of it.
+	prepare func(*choose.Input)
+	end     func(choose.Decision, *result)
+}
+
+// result is what becomes of one request.
+type result struct {
+	ending         choose.Reason
+	work, baseline time.Duration
+	fails          bool
 }
 
 type world struct {
@@ -52,6 +63,9 @@ type world struct {
 	saved    *pb.PolicyState
 	tenants  []*tenant
 	reach    []cells.Reach // where the gates are, or nil
+	surplus  float64       // the part of their time that is not core time
+	troubled bool          // cells are dealing with trouble, so the leader leaves probes to them
+	unheard  bool          // no relay reaches the leader
 }
 
 func newWorld(t *testing.T, text string, names ...string) *world {
@@ -90,13 +104,24 @@ func (w *world) run(d time.Duration) {
 		for _, n := range w.tenants {
 			n.attempts += w.serve(n, gates) / d.Seconds()
 			r := n.meter.Drain(round)
+			for _, e := range r.Endpoints {
+				if w.troubled {
+					e.Troubled = e.Baseline
+				}
+			}
 			if n.zone != "" {
-				meter.Locate(r, n.zone, "")
+				meter.Locate(r, n.zone, n.cell)
 			}
 			req.Services = append(req.Services, &pb.ServiceRequest{Name: n.name, Report: &pb.Report{Clients: r}})
 		}
 		req.Report = &pb.Report{Pools: []*pb.PoolReport{{Name: "model", Gates: gates.Drain(round, 0, cores*round, cores)}}}
-		w.all.Hear(w.now, req, 0)
+		use := req.Report.Pools[0].Gates.Use
+		if use.Surplus = w.surplus * use.Total; len(live) == 0 {
+			req.Report = nil
+		}
+		if !w.unheard {
+			w.all.Hear(w.now, req, 0)
+		}
 		changes, save := w.all.Advance(w.now)
 		if save != nil {
 			w.saved = proto.CloneOf(save)
@@ -124,14 +149,27 @@ func termsIn(t *pb.Terms, zone string) *pb.Terms {
 
 func (w *world) serve(n *tenant, gates *meter.Gate) (attempts float64) {
 	for i := range int(n.rate * round.Seconds()) {
-		in := choose.Input{Endpoint: fmt.Sprint(n.name, i%n.endpoints), Shard: n.shard, Hints: []choose.Hint{{Plan: n.name, Value: n.unit * w.rnd.ExpFloat64()}}}
-		d := n.chooser.Decide(w.now, &in, w.rnd.Uint64())
-		ending := d.Reason
-		if d.Plan != nil {
-			ending, attempts = choose.Enhanced, attempts+1
-			gates.Extra(d.Plan.Name, "model", 1, cost, true)
+		in := choose.Input{Endpoint: fmt.Sprint(n.name, i%n.endpoints), Shard: n.shard, Segment: n.segment, Hints: []choose.Hint{{Plan: n.name, Value: n.unit * w.rnd.ExpFloat64()}}}
+		if n.prepare != nil {
+			n.prepare(&in)
 		}
-		n.meter.Observe(&in, d, time.Duration(80e6*math.Exp(0.4*w.rnd.NormFloat64())), ending, 0)
+		d := n.chooser.Decide(w.now, &in, w.rnd.Uint64())
+		r := result{ending: d.Reason, work: time.Duration(float64(cost) * in.Units()), baseline: time.Duration(80e6 * math.Exp(0.4*w.rnd.NormFloat64()))}
+		if d.Plan != nil {
+			r.ending = choose.Enhanced
+		}
+		if n.end != nil {
+			n.end(d, &r)
+		}
+		if r.ending.Attempted() {
+			attempts++
+			gates.Extra(d.Plan.Name, "model", in.Units(), r.work, r.ending != choose.Late)
+		}
+		if r.fails {
+			n.meter.Failed(&in, d, r.ending)
+		} else {
+			n.meter.Observe(&in, d, r.baseline, r.ending, 0)
+		}
 	}
 	return attempts
 }
@@ -206,7 +244,7 @@ func TestAPlansCostAndWithdrawalFollowItBetweenServicesAndLeaders(t *testing.T) 
 	t.Parallel()
 	w := newWorld(t, twoServices, "a", "b")
 	w.run(20 * time.Second)
-	w.all.Inherit([]*pb.SavedWithdrawal{{Plan: "a"}})
+	w.all.Inherit(w.now, &pb.InheritRequest{Withdrawals: []*pb.SavedWithdrawal{{Plan: "a"}}}, 1)
 	hours := func() float64 {
 		s, _, _ := w.all.Status(w.now, "")
 		return s.Plans[slices.IndexFunc(s.Plans, func(p *pb.PlanStatus) bool { return p.Name == "a" })].CpuHours
