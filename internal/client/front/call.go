@@ -114,7 +114,8 @@ func (v *visitor) mayBeRebound(c *call) bool {
 // verdict is what a call's caller gets.
 type verdict struct {
 	labels   []label
-	enhanced *answer // nil for baseline's own answer
+	enhanced *answer       // nil for baseline's own answer
+	cutoff   time.Duration // zero if the call had none
 }
 
 // passed is the verdict on a call that is not given to Do.
@@ -170,5 +171,5 @@ func (v *visitor) race(ctx context.Context, c *call, baseline watch, resting boo
 	if resting && res.Reason == "no_plan" {
 		res.Reason = "crowded"
 	}
-	return verdict{labels: labelsOf(res), enhanced: res.Value}
+	return verdict{labels: labelsOf(res), enhanced: res.Value, cutoff: res.Explanation.Cutoff}
 }

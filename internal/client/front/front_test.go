@@ -15,6 +15,8 @@ import (
 	"golang.org/x/net/http2"
 
 	"github.com/lanternfeed/ebb/ebbtest"
+	"github.com/lanternfeed/ebb/internal/host/busy"
+	"github.com/lanternfeed/ebb/internal/host/conduit"
 	"github.com/lanternfeed/ebb/internal/ops/trialca"
 	"github.com/lanternfeed/ebb/internal/ops/trialca/catest"
 	"github.com/lanternfeed/ebb/internal/wire/grpchttp"
@@ -152,3 +154,31 @@ func TestAKilledFrontDoesNotPassForTheEndOfAnAnswer(t *testing.T) {
 		t.Error("the answer seemed whole")
 	}
 }
+
+func TestBehindEitherSidecarsTLSTheSchemeIsThatOfTheBackendsConnection(t *testing.T) {
+	certs := catest.New(t)(transport.Client)
+	secure := &tls.Config{InsecureSkipVerify: true, Certificates: []tls.Certificate{must(tls.LoadX509KeyPair(certs.CertDir+"/"+transport.CertFile, certs.CertDir+"/"+transport.KeyFile))}}
+	backend := listen()
+	defer backend.Close()
+	f, _ := startFront(t, backend.Addr().String(), nil)
+	proxy := conduit.New(backend.Addr().String(), busy.NewCounter(func() busy.Slot { return noSlot{} }, time.Hour), func() {})
+	defer proxy.Close()
+	for name, serve := range map[string]func(net.Listener){"front": f.Serve, "proxy": proxy.Serve} {
+		l := must(certs.ListenRaw("", "h2"))
+		go serve(l)
+		w := wire{caller: must(tls.Dial("tcp", l.Addr().String(), secure))}.send(http2.ClientPreface)
+		w.server = must(backend.Accept())
+		caller, server := w.greet(t)
+		caller.headers(1, true, ":method", http.MethodGet, ":scheme", "https", ":path", "/")
+		if scheme := field(must(server.in.next()).(*headerBlock).fields, ":scheme"); scheme != "http" {
+			t.Errorf("through the %s it is %q", name, scheme)
+		}
+		w.caller.Close()
+		w.server.Close()
+	}
+}
+
+type noSlot struct{}
+
+func (noSlot) End()     {}
+func (noSlot) Discard() {}

@@ -77,18 +77,14 @@ func (x *exchange) serve() {
 // isLast reports whether no request may follow this one. A backend that does not know a coding may take the body for further requests.
 func (x *exchange) isLast() bool { return x.request.last || x.request.isCoded() }
 
-// noteTime compares baseline on a new connection with whole requests on old ones, since to be as late as a held answer does no harm.
+// noteTime tells pools how long baseline took. A call that is within its cutoff is in time, whatever its connection cost.
 func (x *exchange) noteTime() {
 	var on *route
+	took, excused := x.fetched.Sub(x.began), false
 	if x.call != nil {
-		on = x.call.route
+		on, excused = x.call.route, x.verdict.cutoff == 0 || took <= x.verdict.cutoff
 	}
-	now := time.Now()
-	took := now.Sub(x.began)
-	if x.reconnected {
-		took = x.fetched.Sub(x.began)
-	}
-	x.pools.answered(on, now, took, x.reconnected)
+	x.pools.answered(on, x.fetched, took, x.reconnected, excused)
 }
 
 // watchCaller notices what follows a whole request.

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"strings"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
@@ -22,7 +23,7 @@ const maxGRPCAnswer = 4 << 20
 
 // run sends a copy of the call to the plan's pool. It may outlive the call, and only reads it.
 func (p plan) run(ctx context.Context, c *call) (*answer, error) {
-	target := url.URL{Scheme: "http", Host: c.host, Path: c.url.Path, RawPath: c.url.RawPath, RawQuery: c.url.RawQuery}
+	target := url.URL{Scheme: "http", Host: c.host, Path: c.url.Path, RawPath: c.url.RawPath, RawQuery: c.url.RawQuery, ForceQuery: c.url.ForceQuery}
 	if p.path != "" {
 		target.Path, _ = url.PathUnescape(p.path) // checked with the route
 		target.RawPath = p.path
@@ -38,7 +39,7 @@ func (p plan) run(ctx context.Context, c *call) (*answer, error) {
 		Method: c.method, URL: &target, Header: endToEnd(c.header), Trailer: endToEnd(c.trailer),
 		Body: io.NopCloser(bytes.NewReader(sent)), ContentLength: int64(len(sent)),
 	}
-	for _, name := range []string{"User-Agent", "Accept-Encoding"} {
+	for _, name := range []string{"User-Agent", "Accept-Encoding", "Te"} {
 		r.Header[name] = r.Header.Values(name) // Even if nil, or Stage would add its own.
 	}
 	resp, err := ebbhttp.Stage(p.pool).RoundTrip(r.WithContext(ctx))
@@ -62,7 +63,8 @@ func (p plan) runGRPC(ctx context.Context, c *call, method string, sent []byte) 
 		return nil, err
 	}
 	var reply []byte
-	codec := lanewire.RawCodec(lanewire.CodecOf(metadata.MD{"content-type": c.header["Content-Type"]}))
+	_, subtype, _ := strings.Cut(c.header.Get("Content-Type"), "+")
+	codec := lanewire.RawCodec(subtype)
 	var header, trailer metadata.MD
 	ctx = metadata.NewOutgoingContext(ctx, grpchttp.ToMetadata(endToEnd(c.header)))
 	caller := lanewire.OnBehalf{Authority: c.host, UserAgent: c.header.Get("User-Agent")}

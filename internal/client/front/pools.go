@@ -93,10 +93,14 @@ func (p *pools) churning(now time.Time) bool {
 	return now.Sub(p.gaveWay) < reconnectsWithin
 }
 
-// answered notes how long a request took, and whether holds may have cost it a new connection.
-func (p *pools) answered(on *route, now time.Time, took time.Duration, reconnected bool) {
+// answered notes how long baseline took, whether holds may have cost it a new connection, and whether it is in time even so.
+func (p *pools) answered(on *route, now time.Time, took time.Duration, reconnected, excused bool) {
 	r := p.of(on)
-	r.crowding.Ended(now, r.pace.Judge(took, reconnected))
+	cost := r.pace.Judge(took, reconnected)
+	if excused {
+		cost = min(cost, 0)
+	}
+	r.crowding.Ended(now, cost)
 	if on != nil { // Requests on no route may be too rare to make up for their own waits.
 		p.of(nil).crowding.Ended(now, 0)
 	}

@@ -6,7 +6,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -65,22 +64,22 @@ func TestAConnectionThatBeginsOffTheRoutesTakesAHoldsPlaceOnceItIsKept(t *testin
 }
 
 func TestPlansRestOnlyWhileReconnectsMakeBaselineLate(t *testing.T) {
-	const held = 100 * time.Millisecond
+	const usual = 100 * time.Millisecond
 	var p pools
 	now, on := time.Now(), new(route)
 	pass := func(calls int, took time.Duration, reconnected bool) (resting bool) {
 		for range calls {
-			p.answered(on, now, took, reconnected)
+			p.answered(on, now, took, reconnected, false)
 		}
 		return p.resting(now)
 	}
-	if pass(300, held, false) || pass(300, held, true) {
-		t.Error("plans rest though no request is later than a held one")
+	if pass(300, usual, false) || pass(300, usual, true) {
+		t.Error("plans rest though reconnects make no request later")
 	}
-	if !pass(5, 2*held, true) {
+	if !pass(5, 2*usual, true) {
 		t.Error("plans go on though reconnects reach p99")
 	}
-	if pass(400, held, false) {
+	if pass(400, usual, false) {
 		t.Error("the rest does not end")
 	}
 }
@@ -142,21 +141,22 @@ func TestPlansRestWhenTheConnectionsThatHoldsAddAreSlowToSetUp(t *testing.T) {
 			_, _ = io.WriteString(server, lightAnswer)
 		}
 	}), holding(t, time.Hour, stuck))
-	unplanned, w := strings.Replace(emptyPost, "Host", "Ebb-Size: bad\r\nHost", 1), caller(t, addr)
+	w := caller(t, addr)
 	for range 50 {
 		began := time.Now()
-		w.send(unplanned).wantKept(t, "light")
+		w.send(order).wantKept(t, "light")
 		setup.Store(max(setup.Load(), int64(2*time.Since(began))))
 	}
 	w.send(emptyPost)
 	awaitHolds(t, f, 1)
+	caller(t, addr).send(emptyPost)
 	eventually(t, "a rest", func() bool {
-		caller(t, addr).send(unplanned).wantKept(t, "light")
+		caller(t, addr).send(order).wantKept(t, "light")
 		setup.Add(int64(time.Millisecond))
 		return f.pools.resting(time.Now())
 	})
 	for range 3 { // The rest must outlast the requests that are yet to be counted.
-		caller(t, addr).send(unplanned).wantKept(t, "light")
+		caller(t, addr).send(order).wantKept(t, "light")
 	}
 	if _, h, _ := caller(t, addr).send(emptyPost).answer(t); h.Get(reasonHeader) != "crowded" {
 		t.Errorf("%v", h)

@@ -1,13 +1,11 @@
 package lanewire
 
 import (
-	"cmp"
 	"crypto/tls"
 	"net"
 	"strings"
 
 	"google.golang.org/grpc/credentials"
-	protocodec "google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 )
@@ -54,11 +52,6 @@ func contentTypeOf(codec string) string {
 	return contentType + "+" + codec
 }
 
-// CodecOf names the codec of a call with this incoming metadata.
-func CodecOf(incoming metadata.MD) string {
-	_, name, _ := strings.Cut(strings.Join(incoming["content-type"], ""), "+")
-	return cmp.Or(name, protocodec.Name)
-}
 
 // PeerOf describes, for handlers, the connection that their calls come by. Its TLS handshake must be over.
 func PeerOf(conn net.Conn) *peer.Peer {
