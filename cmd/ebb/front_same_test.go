@@ -74,7 +74,7 @@ func meaning[M ~map[string][]string](fields M) string {
 	kept := maps.Clone(fields)
 	maps.DeleteFunc(kept, func(name string, _ []string) bool {
 		name = strings.ToLower(name)
-		return strings.HasPrefix(name, "ebb-") || slices.Contains([]string{"content-length", "date", "grpc-accept-encoding"}, name)
+		return strings.HasPrefix(name, "ebb-") || slices.Contains([]string{"content-length", "date", "te", "grpc-accept-encoding"}, name)
 	})
 	return fmt.Sprintf("%q", map[string][]string(kept))
 }

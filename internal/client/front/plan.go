@@ -39,7 +39,7 @@ func (p plan) run(ctx context.Context, c *call) (*answer, error) {
 		Method: c.method, URL: &target, Header: endToEnd(c.header), Trailer: endToEnd(c.trailer),
 		Body: io.NopCloser(bytes.NewReader(sent)), ContentLength: int64(len(sent)),
 	}
-	for _, name := range []string{"User-Agent", "Accept-Encoding", "Te"} {
+	for _, name := range []string{"User-Agent", "Accept-Encoding"} {
 		r.Header[name] = r.Header.Values(name) // Even if nil, or Stage would add its own.
 	}
 	resp, err := ebbhttp.Stage(p.pool).RoundTrip(r.WithContext(ctx))

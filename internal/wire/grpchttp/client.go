@@ -9,7 +9,6 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -25,53 +24,22 @@ const connectTimeout = 2 * time.Second
 type Client struct {
 	addr string
 	via  *http.Transport
-
-	mu   sync.Mutex
-	conn *http.ClientConn // nil until used
 }
 
 // NewClient returns a Client that connects at its first call.
 func NewClient(addr string, dial func(ctx context.Context, network, addr string) (net.Conn, error)) *Client {
-	via := &http.Transport{DialContext: dial, Protocols: new(http.Protocols), DisableCompression: true}
+	via := &http.Transport{Protocols: new(http.Protocols), DisableCompression: true}
+	via.DialContext = func(ctx context.Context, network, addr string) (net.Conn, error) {
+		ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+		defer cancel()
+		return dial(ctx, network, addr)
+	}
 	via.Protocols.SetUnencryptedHTTP2(true)
 	return &Client{addr: addr, via: via}
 }
 
-// HangUp closes the connection once it has no call. The next call makes another.
-func (c *Client) HangUp() { c.replace(nil) }
-
-func (c *Client) replace(with *http.ClientConn) {
-	c.mu.Lock()
-	old := c.conn
-	c.conn = with
-	if c.mu.Unlock(); old != nil {
-		old.SetStateHook(closeIfIdle)
-		closeIfIdle(old)
-	}
-}
-
-func closeIfIdle(conn *http.ClientConn) {
-	if conn.InFlight() == 0 {
-		_ = conn.Close()
-	}
-}
-
-// connect returns a connection on which a call is reserved.
-func (c *Client) connect(ctx context.Context) (*http.ClientConn, error) {
-	c.mu.Lock()
-	conn := c.conn
-	if c.mu.Unlock(); conn != nil && conn.Reserve() == nil {
-		return conn, nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
-	defer cancel()
-	conn, err := c.via.NewClientConn(ctx, "http", c.addr)
-	if err != nil {
-		return nil, err
-	}
-	defer c.replace(conn)
-	return conn, conn.Reserve()
-}
+// HangUp closes the connection unless it has a call. The next call makes another.
+func (c *Client) HangUp() { c.via.CloseIdleConnections() }
 
 // Call is a unary call. An empty Authority is the server's address, and an empty UserAgent is none.
 type Call struct {
@@ -97,11 +65,7 @@ func (c *Client) Invoke(ctx context.Context, call Call, limit int) (Answer, erro
 	r.Header.Set("User-Agent", call.UserAgent)
 	r.Header.Set("Te", "trailers")
 	r.Header.Set("Grpc-Accept-Encoding", "gzip")
-	conn, err := c.connect(ctx)
-	if err != nil {
-		return Answer{}, status.Error(codes.Unavailable, err.Error())
-	}
-	resp, err := conn.RoundTrip(r)
+	resp, err := c.via.RoundTrip(r)
 	if err != nil {
 		return Answer{}, status.Error(codes.Unavailable, err.Error())
 	}

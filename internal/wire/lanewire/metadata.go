@@ -52,7 +52,6 @@ func contentTypeOf(codec string) string {
 	return contentType + "+" + codec
 }
 
-
 // PeerOf describes, for handlers, the connection that their calls come by. Its TLS handshake must be over.
 func PeerOf(conn net.Conn) *peer.Peer {
 	p := &peer.Peer{Addr: conn.RemoteAddr(), LocalAddr: conn.LocalAddr()}
