@@ -346,14 +346,3 @@ def test_both_clients_may_start_from_one_list_of_nodes(compare, cluster, dynamic
     connect = functools.partial(redis.RedisCluster, startup_nodes=nodes, dynamic_startup_nodes=dynamic)
     in_baseline, in_plan, whole = compare(connect, calls)
     assert whole and in_plan != in_baseline
-
-
-def test_a_shielded_read_that_no_baseline_awaits_uses_the_plans_connection(compare, options):
-    async def calls(store):
-        async def fill():
-            return await store.client_id()
-
-        return await asyncio.shield(fill())
-
-    in_baseline, in_plan, whole = compare(lambda: redis.asyncio.Redis(**options), calls)
-    assert whole and in_plan != in_baseline

@@ -8,7 +8,6 @@ from typing import Any
 from weakref import WeakKeyDictionary
 
 from . import aio
-from ._hand import in_hand
 from ._plan import Scope, current
 from ._threads import read
 
@@ -18,13 +17,6 @@ in_read: ContextVar[bool] = ContextVar("ebb_in_redis_read", default=False)
 
 # A command that got NOSCRIPT stays an unfinished step, until the plan runs that script with those keys and arguments.
 _owed: WeakKeyDictionary[Scope, dict[tuple[bytes, ...], list[int]]] = WeakKeyDictionary()
-
-
-def is_plans() -> bool:
-    """Reports whether the present work belongs on the plans' connections, as theirs does until baseline awaits it."""
-    if current.get() is None and not in_read.get():
-        return False
-    return not ((hand := in_hand.get(None)) and hand.baseline_waits())
 
 
 def as_read(store: str, round_trip: Method) -> Method:

@@ -6,7 +6,7 @@ from typing import Protocol, TypeVar, cast
 
 from . import _redis_pools
 from ._plan import current
-from ._redis_reads import Method, as_async_read, as_read, is_plans
+from ._redis_reads import Method, as_async_read, as_read
 
 __all__ = ["store"]
 
@@ -32,7 +32,7 @@ def store(name: str, connect: Callable[[], R]) -> R:
 
     def own(method: str) -> Method:
         in_baseline, in_plan = getattr(client, method), getattr(for_plans, method)
-        return lambda *args, **options: (in_plan if is_plans() else in_baseline)(*args, **options)
+        return lambda *args, **options: (in_baseline if current.get() is None else in_plan)(*args, **options)
 
     def pipelines(new: Method) -> Method:
         def pipeline(*args: object, **options: object) -> object:
