@@ -916,7 +916,7 @@ type Estimate struct {
 	Bias          Bias    `protobuf:"varint,18,opt,name=bias,proto3,enum=ebb.v1.Bias" json:"bias,omitempty"`
 	// The arms differ a little in how many outcomes they get, so a bias may yet show.
 	Suspect bool `protobuf:"varint,19,opt,name=suspect,proto3" json:"suspect,omitempty"`
-	// The records alone, with no prior, do not show a gain.
+	// The records alone, with no prior, do not show a gain for the requests that the plan would be served to.
 	Unproven bool `protobuf:"varint,20,opt,name=unproven,proto3" json:"unproven,omitempty"`
 	// With BIAS_UNEVEN: the records show a gain, or harm, whatever the outcomes were that one arm lacks.
 	HelpsAnyway bool `protobuf:"varint,21,opt,name=helps_anyway,json=helpsAnyway,proto3" json:"helps_anyway,omitempty"`
@@ -924,7 +924,9 @@ type Estimate struct {
 	// Harm is not shown by the bound that stays valid under continuous looking, so high < 0 withdraws nothing.
 	HarmUnproven bool `protobuf:"varint,23,opt,name=harm_unproven,json=harmUnproven,proto3" json:"harm_unproven,omitempty"`
 	// The estimate shows a loss that outcomes which are still on their way may explain.
-	Premature     bool `protobuf:"varint,24,opt,name=premature,proto3" json:"premature,omitempty"`
+	Premature bool `protobuf:"varint,24,opt,name=premature,proto3" json:"premature,omitempty"`
+	// Harm to the replies that were served is proven, and has not ended. The uplift at mean_hint may be a gain all the same.
+	HarmsServed   bool `protobuf:"varint,25,opt,name=harms_served,json=harmsServed,proto3" json:"harms_served,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1109,6 +1111,13 @@ func (x *Estimate) GetHarmUnproven() bool {
 func (x *Estimate) GetPremature() bool {
 	if x != nil {
 		return x.Premature
+	}
+	return false
+}
+
+func (x *Estimate) GetHarmsServed() bool {
+	if x != nil {
+		return x.HarmsServed
 	}
 	return false
 }
@@ -2308,7 +2317,7 @@ const file_ebb_v1_ledger_proto_rawDesc = "" +
 	" \x03(\v2\x18.ebb.v1.GuardrailVerdictR\n" +
 	"guardrails\x12,\n" +
 	"\x06models\x18\v \x03(\v2\x14.ebb.v1.FeatureModelR\x06models\x12'\n" +
-	"\x0fshares_controls\x18\x0f \x01(\bR\x0esharesControls\"\xe0\x04\n" +
+	"\x0fshares_controls\x18\x0f \x01(\bR\x0esharesControls\"\x83\x05\n" +
 	"\bEstimate\x12\x18\n" +
 	"\asegment\x18\x01 \x01(\tR\asegment\x12\x12\n" +
 	"\x04plan\x18\x02 \x01(\tR\x04plan\x12\x18\n" +
@@ -2333,7 +2342,8 @@ const file_ebb_v1_ledger_proto_rawDesc = "" +
 	"\fhelps_anyway\x18\x15 \x01(\bR\vhelpsAnyway\x12!\n" +
 	"\fharms_anyway\x18\x16 \x01(\bR\vharmsAnyway\x12#\n" +
 	"\rharm_unproven\x18\x17 \x01(\bR\fharmUnproven\x12\x1c\n" +
-	"\tpremature\x18\x18 \x01(\bR\tprematureJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"\xad\x01\n" +
+	"\tpremature\x18\x18 \x01(\bR\tpremature\x12!\n" +
+	"\fharms_served\x18\x19 \x01(\bR\vharmsServedJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"\xad\x01\n" +
 	"\vScanRequest\x12\x16\n" +
 	"\x06merged\x18\x01 \x01(\bR\x06merged\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\x12\x14\n" +
