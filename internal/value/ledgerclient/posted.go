@@ -109,6 +109,9 @@ func parseEntry(in validJSON) (entry *ebbv1.LedgerEntry, fault error) {
 		return entry, errors.New(`"name" is not a string`)
 	case outcome != nil && (name != "" || namedValue != nil), namedValue != nil && outcomeName == nil:
 		return entry, errors.New(entryShape)
+	case namedValue != nil && name == "": // json reads null as the empty string.
+		entry.Named = &ebbv1.NamedOutcome{}
+		return entry, errors.New(`"value" needs a "name" that is neither null nor empty: the outcome with no name goes in "outcome"`)
 	case namedValue != nil:
 		outcome = namedValue
 	case name != "":
