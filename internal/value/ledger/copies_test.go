@@ -36,13 +36,22 @@ func experiment(source uint64, n int) []uplift.Record {
 func (b bare) keep(t *testing.T) (proposals [][]byte) {
 	b.apply(commandClose.with(firstHourEnd, nil))
 	b.tally(t, math.MaxInt)
-	b.applyAll(must(keepSome(t.Context(), b.db, b.layout, firstHourEnd)))
-	if len(must(keepSome(t.Context(), b.db, b.layout, firstHourEnd))) > 0 {
+	b.applyAll(b.unkept(t, firstHourEnd))
+	if len(b.unkept(t, firstHourEnd)) > 0 {
 		t.Error("the hour is kept again and again")
 	}
 	b.prune(firstHourEnd)
 	for _, h := range must(readKept(b.db))[hourOf(historyStart)] {
 		proposals = append(proposals, new(must(readTally(b.db, h))).proposals()...)
+	}
+	return proposals
+}
+
+// unkept returns the proposals that keep the tallies of the hours before a time.
+func (b bare) unkept(t *testing.T, before int64) (proposals [][]byte) {
+	finals, _, err := keepSome(t.Context(), b.db, b.layout, 0, hourOf(before))
+	for _, final := range must(finals, err) {
+		proposals = append(proposals, final.proposals()...)
 	}
 	return proposals
 }

@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -42,11 +43,15 @@ type diskWatch struct {
 	peersFull atomic.Bool
 	// peerPinned is set on a leader when another voter is both short of room and being read.
 	peerPinned atomic.Bool
+	// majorityFree is, on a leader, the room that a majority of the voters have.
+	majorityFree atomic.Uint64
+	unseen       unseenWrites
 }
 
 func newDiskWatch(n *Node, peers *ledgerclient.Client) *diskWatch {
 	w := &diskWatch{node: n, peers: peers}
 	w.own.Store(new(n.cfg.measureDisk()))
+	w.majorityFree.Store(math.MaxUint64)
 	return w
 }
 
@@ -102,6 +107,7 @@ func (w *diskWatch) watchPeers(ctx context.Context) {
 	for wait.Sleep(ctx, peerInterval) {
 		voters, full, spent, able := w.node.group.Voters(), 0, 0, 0
 		var roomy []string
+		var free []uint64
 		var pinned bool
 		var members []*ebbv1.LedgerNode
 		switch seats := w.node.group.Claim().Present; {
@@ -119,6 +125,9 @@ func (w *diskWatch) watchPeers(ctx context.Context) {
 				} else if node.Info != nil {
 					able++
 				}
+				if node.Info != nil {
+					free = append(free, freeOf(node.Info))
+				}
 				if node.Info.GetFull() {
 					full++
 					pinned = pinned || node.Info.GetBeingRead() && !node.Info.GetLeader()
@@ -129,6 +138,8 @@ func (w *diskWatch) watchPeers(ctx context.Context) {
 		}
 		w.peersFull.Store(full > 0 && len(voters)-full <= len(voters)/2 || spent > 0 && able <= len(voters)/2)
 		w.peerPinned.Store(pinned)
+		w.majorityFree.Store(ofMajority(free, len(voters)))
+		w.unseen.age()
 		if w.own.Load().full && len(roomy) > 0 && !w.peersFull.Load() {
 			w.node.group.HandOver(roomy)
 		}

@@ -12,65 +12,153 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/lanternfeed/ebb/internal/base/wait"
 	"github.com/lanternfeed/ebb/internal/value/ledger/block"
 	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
 	"github.com/lanternfeed/ebb/internal/value/uplift"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
-// keepStepBytes is about how much of the tallies one step keeps.
-const keepStepBytes = 16 << 20
+const (
+	// keepStepBytes is about how much of the tallies one step keeps.
+	keepStepBytes = 16 << 20
+	// keepStepHours are summed up at a time, unless they have nothing to keep.
+	keepStepHours = 4 * dayHours
+	// roomPatience is how long a step waits for the room that the steps before it have freed.
+	roomPatience = 10 * time.Second
+)
 
-// keepStep does a step of what must come before a prune that keeps tallies, and returns the cursor for the next.
-// It refuses the hours' tokens, tallies all that came before that, and then stores each hour's tally as kept.
-func (s service) keepStep(ctx context.Context, before int64, cursor []byte) (next []byte, err error) {
-	if len(cursor) != len(tableKept.key(0)) {
-		if ok, err := s.upgrade(ctx); !ok {
-			return nil, errors.Join(err, ledgerclient.ErrUpgrading)
-		}
-		_, err := s.propose(ctx, commandClose.with(uint64(before), nil))
-		return tableKept.key(s.machine.meta.Load().Blocks), err
-	}
-	if _, whole, err := s.tallyRound(ctx, hourly, be.Uint64(cursor[1:])); !whole {
-		return cursor, err
-	}
-	written, err := s.proposeFromView(ctx, func(ctx context.Context, db pebble.Reader) ([][]byte, error) {
-		return keepSome(ctx, db, s.cfg.layout, before)
-	})
-	if written == 0 {
-		return tableSummaries.key(), err
-	}
-	return cursor, err
+// A keepCursor says how far a prune that keeps tallies has come.
+type keepCursor struct {
+	// All records to be pruned are in the blocks before Blocks, and those before the hour KeptTo have kept tallies.
+	Blocks uint64
+	KeptTo int64
+	// Deleting says that those are being deleted to make room, from the block Next on.
+	Deleting bool
+	Next     uint64
+	Room     uint64 // What was free when the prune began.
 }
 
-// keepSome returns proposals that keep the tallies of some hours before a time, or none if all are kept.
-func keepSome(ctx context.Context, db pebble.Reader, l layout, before int64) (proposals [][]byte, err error) {
-	t, err := newTallier(db, l, uplift.Levels{})
-	if err != nil {
-		return nil, err
+func (c keepCursor) encode() []byte { return append(tableKept.key(), encode(&c)...) }
+
+// keepStep does a step of what must come before a prune that keeps tallies, and returns the cursor for the next. It refuses the
+// hours' tokens, and then stores each hour's tally as kept, oldest first. While room is short it deletes their records as it goes.
+func (s service) keepStep(ctx context.Context, before int64, cursor []byte) (rows uint64, next []byte, err error) {
+	var at keepCursor
+	if len(cursor) == 0 || decode(&at)(cursor[1:]) != nil {
+		if ok, err := s.upgrade(ctx); !ok {
+			return 0, nil, errors.Join(err, ledgerclient.ErrUpgrading)
+		}
+		_, err := s.propose(ctx, commandClose.with(uint64(before), nil))
+		return 0, keepCursor{Blocks: s.machine.meta.Load().Blocks, Room: s.disk.roomAbove(noFloor)}.encode(), err
 	}
-	kept, err := readKept(db)
-	if err != nil {
-		return nil, err
+	if at.Deleting {
+		rows, next, err = s.pruneStep(ctx, min(hourly.start(at.KeptTo), before), tableSummaries.key(at.Next))
+		// The seen set stays until the end, since later hours are judged by their neighbors in it.
+		if at.Deleting = err == nil && tableSummaries.holds(next); at.Deleting {
+			err = decode(&at.Next)(next[1:])
+		}
+		return rows, at.encode(), err
+	}
+	if _, tallied, _ := s.machine.thinnedAndTallied(); tallied < at.Blocks && at.KeptTo == 0 && s.disk.roomAbove(optionalFloor) > 0 {
+		// Stored tallies let a busy hour be summed up over several steps.
+		if _, _, err := s.tallyRound(ctx, hourly, at.Blocks); !errors.Is(err, errNoRoom) {
+			return 0, cursor, err
+		}
+	}
+	if at.KeptTo, err = s.keepFrom(ctx, at.KeptTo, hourOf(before), keepFloor(at.Room)); at.KeptTo >= hourOf(before) {
+		return 0, tableSummaries.key(), err
+	}
+	at.Deleting, at.Next = s.disk.roomAbove(optionalFloor) < proposalCopies*keepStepBytes, 0
+	return 0, at.encode(), err
+}
+
+// keepFrom keeps as many of the hours in [first, last) as one step has room for, and returns the first that is left.
+func (s service) keepFrom(ctx context.Context, first, last int64, least floor) (next int64, err error) {
+	var finals []*tally
+	err = s.group.View(ctx, func(ctx context.Context, db pebble.Reader) (err error) {
+		finals, next, err = keepSome(ctx, db, s.cfg.layout, first, last)
+		return err
+	})
+	if err != nil || len(finals) == 0 {
+		return next, err
+	}
+	fitting := func() uint64 { return s.disk.roomAbove(least) / (proposalCopies + 1) }
+	for began := time.Now(); fitting() < finals[0].Size; {
+		if time.Since(began) > roomPatience || !wait.Sleep(ctx, diskInterval) {
+			return first, cannotKeep(finals[0].Hour, errors.New("the disks have no room for its tally: grow them, or prune some hours without keeping tallies"))
+		}
 	}
 	var size uint64
-	for _, hour := range slices.Sorted(maps.Keys(t.heads)) {
-		h := t.heads[hour]
-		if hour >= hourOf(before) || h.From < t.store.doomedBefore || size > keepStepBytes {
-			continue
+	for i, most := 0, min(fitting(), keepStepBytes); i < len(finals); i++ {
+		if size += finals[i].Size; i > 0 && size > most {
+			return finals[i].Hour, nil
 		}
-		if h.TooLarge {
-			return nil, status.Errorf(codes.FailedPrecondition, "no record was deleted, because in the hour from %s %v",
-				time.Unix(h.From, 0).UTC().Format(time.RFC3339), errTooLarge)
-		}
-		final, err := t.toKeep(ctx, kept[hour], h)
-		if err != nil {
-			return nil, err
-		} else if final != nil {
-			proposals, size = append(proposals, final.proposals()...), size+final.Size
+		if _, err := s.proposeSteps(ctx, finals[i].proposals(), least); err != nil {
+			return first, err
 		}
 	}
-	return proposals, nil
+	return next, nil
+}
+
+func cannotKeep(hour int64, cause error) error {
+	return status.Errorf(codes.FailedPrecondition, "no record was deleted from %s on, because in that hour %v",
+		time.Unix(hourly.start(hour), 0).UTC().Format(time.RFC3339), cause)
+}
+
+// keepSome returns the tallies to keep, in order, for the hours from first to next, which is at most last.
+func keepSome(ctx context.Context, db pebble.Reader, l layout, first, last int64) (finals []*tally, next int64, err error) {
+	stored, err := newTallier(db, l, uplift.Levels{})
+	if err != nil {
+		return nil, first, err
+	}
+	kept, err1 := readKept(db)
+	next, err2 := nextHourWithRecords(db, max(first, hourOf(stored.store.doomedBefore)), last)
+	if err := errors.Join(err1, err2); err != nil {
+		return nil, first, err
+	}
+	stored.end++ // As in a report, so that every tally is brought up to date.
+	for hours, found := int64(keepStepHours), false; next < last && !found; hours *= 2 {
+		t, err := stored.of(hourly)
+		from, heads := next, tallyHeads{}
+		if next = min(from+hours, last); err == nil {
+			err = t.coverWhole(ctx, heads, from, next)
+		}
+		if found = len(heads) > 0; err == nil {
+			finals, err = t.allToKeep(ctx, kept, heads)
+		}
+		if err != nil {
+			return nil, first, err
+		}
+	}
+	return finals, next, nil
+}
+
+// nextHourWithRecords returns an hour from first to last, before which none of those has a sealed record.
+func nextHourWithRecords(db pebble.Reader, first, last int64) (int64, error) {
+	err := tableSummaries.each(db, tableSummaries.key(), func(_, value []byte) error {
+		var sum summary
+		err := decode(&sum)(value)
+		if hourOf(sum.Newest) >= first {
+			last = min(last, max(hourOf(sum.Oldest), first))
+		}
+		return err
+	})
+	return last, err
+}
+
+func (t *tallier) allToKeep(ctx context.Context, kept map[int64][]tallyHead, records tallyHeads) (finals []*tally, err error) {
+	for _, hour := range slices.Sorted(maps.Keys(records)) {
+		if records[hour].TooLarge {
+			return nil, cannotKeep(hour, errTooLarge)
+		}
+		if final, err := t.toKeep(ctx, kept[hour], records[hour]); err != nil {
+			return nil, err
+		} else if final != nil {
+			finals = append(finals, final)
+		}
+	}
+	return finals, nil
 }
 
 // toKeep returns a kept tally of those of an hour's records that count, or nil if the kept ones have as much.

@@ -128,10 +128,13 @@ func (m *machine) run(db pebble.Reader, batch *pebble.Batch, c command, number u
 			return []byte{1}, nil
 		}
 		s.debris = nil
-		rows, cursor, err := s.prune(db, batch, int64(number), body)
 		if sweeper := m.sweeper.Load(); sweeper != nil {
-			sweeper.note(s.debris)
+			defer func() { sweeper.note(s.debris) }()
 		}
+		if number == 0 && isShedStep(body) {
+			return nil, s.shed(batch, body[1] != 0)
+		}
+		rows, cursor, err := s.prune(db, batch, int64(number), body)
 		return append(be.AppendUint64(nil, uint64(rows)), cursor...), err
 	case commandUpload:
 		if number == 0 {

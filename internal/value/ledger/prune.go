@@ -20,7 +20,8 @@ const (
 // debris is the blocks in [from, to), whose old contents stay on disk until they are compacted.
 type debris struct {
 	from, to uint64
-	copied   bool // It is one block, and what is kept of it has been written again.
+	copied   bool  // It is one block, and what is kept of it has been written again.
+	emptied  table // If set, it is all of that table instead.
 }
 
 // prune does one step of deleting all that was issued before a time, and returns where to go on.

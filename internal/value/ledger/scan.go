@@ -113,10 +113,15 @@ func (s *scanner) standsIn(db pebble.Reader, row *block.Row) (bool, error) {
 	return !answered, err
 }
 
+// mayBeBackup holds for every scan of all rows. The backup command of version 0.3 cannot ask for kept tallies, but saves all that it is sent.
+func mayBeBackup(r *ebbv1.ScanRequest) bool {
+	return r.KeptTallies || !r.Merged && r.Since == 0 && r.Until == 0
+}
+
 func (s *scanner) sendEnd() error {
 	saved, err := s.store.estimators.encode()
 	var tallyPieces uint64
-	if err == nil && s.request.KeptTallies {
+	if err == nil && mayBeBackup(s.request) {
 		tallyPieces, err = sendKept(s.db, s.send)
 	}
 	if err != nil {

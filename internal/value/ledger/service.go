@@ -176,7 +176,7 @@ func (s service) Prune(ctx context.Context, request *ebbv1.PruneRequest) (*ebbv1
 	if err := checkPruneTime(before, s.surelyNow()); err != nil {
 		return nil, err
 	}
-	if isTallyStep(request.Cursor) || isIndexStep(request.Cursor) {
+	if isTallyStep(request.Cursor) || isIndexStep(request.Cursor) || isShedStep(request.Cursor) {
 		return nil, status.Error(codes.InvalidArgument, "that is no cursor of a prune")
 	}
 	// A step may write, and nothing that a scan holds on to comes back before it ends.
@@ -195,21 +195,26 @@ func (s service) Prune(ctx context.Context, request *ebbv1.PruneRequest) (*ebbv1
 	}
 	switch first := len(request.Cursor) == 0; {
 	case keep && (first || tableKept.holds(request.Cursor)):
-		next, err := s.keepStep(ctx, before, request.Cursor)
+		rows, next, err := s.keepStep(ctx, before, request.Cursor)
 		if err != nil && status.Code(err) != codes.FailedPrecondition {
 			err = s.unavailable(err)
 		}
-		return &ebbv1.PruneResponse{Cursor: next, Before: before}, err
+		return &ebbv1.PruneResponse{Rows: rows, Cursor: next, Before: before}, err
 	case first && s.upgraded():
 		if _, err := s.propose(ctx, commandForget.with(uint64(before), nil)); err != nil {
 			return nil, err
 		}
 	}
-	result, err := s.propose(ctx, commandPrune.with(uint64(before), request.Cursor))
+	rows, next, err := s.pruneStep(ctx, before, request.Cursor)
+	return &ebbv1.PruneResponse{Rows: rows, Cursor: next, Before: before}, err
+}
+
+func (s service) pruneStep(ctx context.Context, before int64, cursor []byte) (rows uint64, next []byte, err error) {
+	result, err := s.propose(ctx, commandPrune.with(uint64(before), cursor))
 	if err != nil {
-		return nil, err
+		return 0, nil, err
 	}
-	return &ebbv1.PruneResponse{Rows: be.Uint64(result), Cursor: result[8:], Before: before}, nil
+	return be.Uint64(result), result[8:], nil
 }
 
 // maxPruneSkew is the most that a wrong clock can add to what a prune deletes, unless the node started with it.

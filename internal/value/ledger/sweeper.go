@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
 
@@ -107,6 +108,11 @@ func (s *sweeper) sweep(upTo int) error {
 	perFile := s.node.cfg.measureDisk().blocksPerFile()
 	var firsts []uint64
 	for _, d := range pending {
+		if d.emptied != 0 {
+			if err := s.node.group.Compact(s.ctx, d.emptied.key(), d.emptied.key(math.MaxUint64)); err != nil {
+				return err
+			}
+		}
 		for first := d.from / perFile * perFile; first < d.to; first += perFile {
 			firsts = append(firsts, first)
 		}

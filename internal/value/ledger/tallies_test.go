@@ -261,7 +261,7 @@ func TestTalliesSayWhatAScanDoes(t *testing.T) {
 					keptBefore = historyStart + hourSeconds
 					b.apply(commandClose.with(uint64(keptBefore), nil))
 					b.tally(t, math.MaxInt)
-					for _, proposal := range must(keepSome(t.Context(), b.db, b.layout, keptBefore)) {
+					for _, proposal := range b.unkept(t, keptBefore) {
 						b.apply(proposal)
 					}
 					b.prune(keptBefore)

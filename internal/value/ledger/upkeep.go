@@ -60,13 +60,14 @@ func (n *Node) keepUp(ctx context.Context) {
 	})
 	chores.Go(func() { s.repeat(ctx, "merge a day's tallies, so reports are slower", s.dayRound) })
 	chores.Go(func() { s.repeat(ctx, "delete answered notices, so the ledger takes more disk", s.thinRound) })
+	chores.Go(func() { s.shedWhenFull(ctx) })
 	chores.Wait()
 }
 
-// repeat does a chore while this node leads, the disks have room and no member is known to be old. The chore says how long to rest.
+// repeat does a chore while this node leads, the disks have room to spare and no member is known to be old. The chore says how long to rest.
 func (s service) repeat(ctx context.Context, what string, chore func(context.Context) (time.Duration, error)) {
 	for rest := usualRest; wait.Sleep(ctx, rest); {
-		if rest = usualRest; s.versions.someOld() || s.writable() != nil || s.group.Retired() != nil {
+		if rest = usualRest; s.versions.someOld() || s.writable() != nil || s.disk.roomAbove(optionalFloor) == 0 || s.group.Retired() != nil {
 			continue
 		}
 		s.scans.Add(1) // Like any reader, it holds on to the files that a prune replaces.
@@ -84,7 +85,8 @@ func (s service) repeat(ctx context.Context, what string, chore func(context.Con
 
 func (s service) tallyNew(ctx context.Context, g grain) (rest time.Duration, err error) {
 	began, done := *s.machine.meta.Load(), &s.upkeep.of(g).done
-	if began.Blocks == done.Blocks && began.PrunedBefore == done.PrunedBefore || !wait.Sleep(ctx, tallyLag) {
+	_, tallied, _ := s.machine.thinnedAndTallied() // It goes back when tallies are shed.
+	if began.Blocks == done.Blocks && tallied >= done.Blocks && began.PrunedBefore == done.PrunedBefore || !wait.Sleep(ctx, tallyLag) {
 		return usualRest, nil
 	}
 	written, whole, err := s.tallyRound(ctx, g, began.Blocks)
@@ -114,7 +116,7 @@ func (s service) tallyRound(ctx context.Context, g grain, to uint64) (written ui
 		t, err := newTallier(db, s.cfg.layout, u.levels)
 		if err == nil {
 			t.filing = &filing{propose: func(proposals [][]byte) error {
-				_, err := s.proposeSteps(ctx, proposals)
+				_, err := s.proposeSteps(ctx, proposals, optionalFloor)
 				return err
 			}}
 			t, err = t.round(ctx, g, to, s.surelyNow())
@@ -153,11 +155,14 @@ func (s service) proposeFromView(ctx context.Context, steps func(context.Context
 	if err != nil {
 		return 0, err
 	}
-	return s.proposeSteps(ctx, proposals)
+	return s.proposeSteps(ctx, proposals, optionalFloor)
 }
 
-func (s service) proposeSteps(ctx context.Context, proposals [][]byte) (written uint64, err error) {
+func (s service) proposeSteps(ctx context.Context, proposals [][]byte, least floor) (written uint64, err error) {
 	for i := 0; i < len(proposals) && err == nil; i++ {
+		if err := s.disk.claim(ctx, len(proposals[i]), least); err != nil {
+			return written, err
+		}
 		if err = s.proposeTallyStep(ctx, proposals[i]); isTallyStep(proposals[i][proposalHead:]) {
 			written += uint64(len(proposals[i]))
 		}

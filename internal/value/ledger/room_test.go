@@ -1,0 +1,111 @@
+package ledger
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
+	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
+	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// onSmallDisk returns a ledger of one node with a small reserve.
+func onSmallDisk(t *testing.T) (*cluster, *smallDisk) {
+	disk := &smallDisk{MemFS: vfs.NewMem(), size: 64 << 20}
+	return newCluster(t, 1, func(cfg *Config) { cfg.Quorum.FS, cfg.layout.blockRows, cfg.ReserveBytes = disk, 2000, smallReserve }), disk
+}
+
+const smallReserve, lightHours = 2 << 20, 160
+
+// sendLightDays records some days whose tallies are about as large as their records, and as smallReserve.
+func (c *cluster) sendLightDays() {
+	s := newSource(1)
+	for hour := range lightHours {
+		must(c.client.Append(patient(c.t), s.entries(200, time.Now().Add(time.Duration(hour-lightHours-2)*time.Hour))))
+	}
+}
+
+func (n *Node) allTallied() bool {
+	_, tallied, _ := n.machine.thinnedAndTallied()
+	return tallied == n.machine.meta.Load().Blocks
+}
+
+// leave has others take all but so much of the disk.
+func (d *smallDisk) leave(free uint64) { d.others.Add(d.free() - free) }
+
+func TestTalliesGiveWayToRecordsAndComeBackWithRoom(t *testing.T) {
+	slowtest.Sweep(t)
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.sendHistory()
+	want := c.scanReport()
+	for _, full := range []bool{false, true, false} {
+		for _, h := range c.hosts {
+			h.full.Store(full)
+		}
+		for i, h := range c.hosts {
+			eventually(t, "the tallies follow the room", func() bool {
+				_, tallied, _ := h.node.machine.thinnedAndTallied()
+				return full && tallied == 0 || !full && h.node.allTallied()
+			})
+			c.requireReport(i, want)
+		}
+	}
+}
+
+func TestTalliesStopWellAboveTheReserve(t *testing.T) {
+	t.Parallel()
+	const free = 200 << 20 // Of a fillableDisk that is full.
+	c := newCluster(t, 1, func(cfg *Config) { cfg.ReserveBytes = free * 2 / 3 })
+	c.hosts[0].full.Store(true)
+	c.send(newSource(1).entries(400, time.Now()))
+	node := service{Node: c.hosts[0].node}
+	if _, _, err := node.tallyRound(patient(t), hourly, node.machine.meta.Load().Blocks); !errors.Is(err, errNoRoom) || node.allTallied() {
+		t.Errorf("tallying returned %v", err)
+	}
+}
+
+func TestAPruneThatKeepsTalliesWorksOnAFullDisk(t *testing.T) {
+	slowtest.Sweep(t)
+	t.Parallel()
+	c, disk := onSmallDisk(t)
+	node := c.hosts[0].node
+	c.sendLightDays()
+	eventually(t, "all is tallied", node.allTallied)
+	missing := ledgerclient.Missing{"": unknown}
+	want := must(c.client.Report(patient(t), ledgerclient.Query{}, missing))
+	c.pruneAndSettle(2 * lightHours * time.Hour)
+	disk.leave(smallReserve)
+	_, _, err := c.client.PruneAs(patient(t), ledgerclient.Pruning{Before: time.Now().Add(-time.Hour), KeepTallies: true}, func(uint64) {
+		if free := disk.free(); free < smallReserve/4 {
+			t.Fatalf("the prune has left %d KiB free", free>>10)
+		}
+	})
+	if state := node.Group().Status(); err != nil || state.State != "leader" || node.Info().Rows > 0 {
+		t.Fatalf("the prune returned %v, and left %d rows on a node that is %+v", err, node.Info().Rows, state)
+	}
+	got := must(c.client.Report(patient(t), ledgerclient.Query{}, missing))
+	for i, plan := range want.Outcomes[0].Plans {
+		if kept := got.Outcomes[0].Plans[i]; kept.Treated != plan.Treated || kept.Untreated != plan.Untreated {
+			t.Errorf("kept %+v of %+v", kept, plan)
+		}
+	}
+}
+
+func TestABackupByVersion03HasTheKeptTallies(t *testing.T) {
+	b := bareWith(t, experiment(1, 200))
+	b.keep(t)
+	var pieces, stated uint64
+	must(0, (&scanner{db: b.db, store: must(loadStore(b.db, b.layout)), request: &ebbv1.ScanRequest{}, send: func(part *ebbv1.ScanPart) error {
+		if stated = part.GetEnd().GetTallyPieces(); part.GetTally() != nil {
+			pieces++
+		}
+		return nil
+	}}).run(t.Context()))
+	if pieces == 0 || stated != pieces {
+		t.Errorf("it has %d pieces of tallies, and says %d", pieces, stated)
+	}
+}
