@@ -12,14 +12,16 @@ import (
 
 // handOver offers leadership to another node if this one's disk is stalled or its database damaged.
 func (r *replica) handOver() {
-	stalled, damaged := r.ticks-r.savedAt, r.node.damage.Load() != nil
-	if stalled <= stallTicks && !damaged {
+	syncing, damaged := r.ticks-r.savedAt, r.node.damage.Load() != nil
+	if max(syncing, r.lags.applying, r.lags.reading) <= stallTicks && !damaged {
 		return
 	}
 	r.offerOffice(r.heirAmong(addrsWhere(r.roster, func(seat *pb.QuorumSeat) bool {
+		quicker := func(stalled int) bool { return stalled > stallTicks && worthHandingOver(stalled, r.syncTicks(seat.Id)) }
 		// Followers can commit without the leader's disk, but it can answer nobody.
-		ahead := r.progress(seat.Id).Match > r.folder.log.Last().Index
-		return damaged || ahead && worthHandingOver(stalled, r.syncTicks(seat.Id))
+		return damaged || quicker(r.lags.reading) ||
+			quicker(syncing) && r.progress(seat.Id).Match > r.folder.log.Last().Index ||
+			quicker(r.lags.applying) && r.heard[seat.Addr].GetAppliedIndex() > r.lags.applied
 	})))
 }
 

@@ -59,6 +59,8 @@ func (a Admin) Members(ctx context.Context) ([]Member, error) {
 	answers = append(answers, a.ask(ctx, unasked)...)
 	for _, answer := range answers {
 		switch s := answer.status; {
+		case s.GetState() == pb.QuorumState_QUORUM_STATE_DISK_FAILED && forkFrom(best, s.Cluster).GetEnd().GetIndex() > 0:
+			members = append(members, memberOf(s)) // It may follow the override once its disk works.
 		case s != nil && s.Cluster != 0 && (s.Cluster != best.Cluster || identity.Of(s).Differs(identity.Of(best))):
 			m := memberOf(s)
 			m.State, m.Detail = "foreign", "its folder holds another history; stop it, save its records with `ebb import --folder`, and start it with an empty one"

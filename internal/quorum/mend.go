@@ -9,7 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/base/wait"
 	"github.com/lanternfeed/ebb/internal/quorum/store"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -69,8 +68,11 @@ func (r *replica) scanLoop() error {
 		if store.Unreadable(err) { // That may pass.
 			rest = stallTicks * r.cfg.tick
 		}
-		if !wait.Sleep(r.ctx, max(rest, 10*time.Since(began))) {
+		select {
+		case <-r.ctx.Done():
 			return nil
+		case <-r.accused:
+		case <-time.After(max(rest, 10*time.Since(began))):
 		}
 	}
 }

@@ -32,6 +32,7 @@ type Node struct {
 	cfg    Config
 	anchor *anchor
 	peers  *peers
+	reads  readWatch
 
 	closing context.Context
 	close   context.CancelCauseFunc
@@ -80,7 +81,7 @@ func Open(cfg Config) (*Node, error) {
 		cfg: cfg, anchor: &anchor{fs: cfg.FS, dir: cfg.Dir}, damaged: wait.NewSignal(), orders: make(chan order),
 		status: &pb.QuorumStatus{Addr: cfg.Addr}, changed: make(chan struct{}), started: make(chan struct{}),
 	}
-	n.cfg.FS = n.anchor.guarded()
+	n.cfg.FS = watchedFS{n.anchor.guarded(), &n.reads}
 	if err := n.anchor.claim(true); err != nil {
 		return nil, fmt.Errorf("%s: %w", cfg.Group, err)
 	}
@@ -174,6 +175,12 @@ func (n *Node) openFolder(f *folder, first repair, failed func(error)) (err erro
 			return err
 		}
 	}
+	// Start-up, which follows overrides, needs a database, and only a node of the same history lends one.
+	if n.damage.Load() != nil && len(f.identity.Load().Solos) == 0 {
+		if err := n.follow(f, n.peers.heard()); err != nil {
+			return err
+		}
+	}
 	if taken, err = f.takeSpare(n.closing, s); err != nil {
 		return err
 	} else if taken {
@@ -200,7 +207,7 @@ func (n *Node) run(s session) {
 			n.joinAs = randomID()
 		case errors.Is(cause, errReopen):
 		default:
-			if n.diskFailed(cause); errors.Is(cause, syscall.ENOSPC) {
+			if n.diskFailed(cause); errors.Is(cause, syscall.ENOSPC) || errors.Is(cause, syscall.EDQUOT) {
 				n.cfg.discard(snapshotCacheDir, spareCacheDir)
 				if full++; full%(hungTicks/retryTicks) == 0 { // Each look costs a peer a flush.
 					n.dropIfOutdated()
@@ -257,7 +264,7 @@ func (n *Node) diskFailed(cause error) {
 		State: pb.QuorumState_QUORUM_STATE_DISK_FAILED, Detail: cause.Error(),
 	}
 	if d := n.damage.Load(); d != nil {
-		n.status.Cluster, n.status.Committed = d.own.Cluster, d.base
+		n.status.Cluster, n.status.Forks, n.status.Committed = d.own.Cluster, d.own.Forks, d.base
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternfeed/ebb/internal/base/wait"
 	"github.com/lanternfeed/ebb/internal/quorum/raftlog"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -40,6 +41,7 @@ type replica struct {
 	needed   atomic.Uint64 // every reachable node has the log up to here
 	caughtUp atomic.Bool   // the database has been current once in this session
 	intake   intake
+	accused  wait.Signal         // raised when a peer has found its copy of the database damaged
 	room     *semaphore.Weighted // bytes of proposals that may yet be started
 
 	// The rest belongs to the loop.
@@ -63,7 +65,9 @@ type replica struct {
 	unsavedVotes int // term or vote changes that are not synced yet
 	unsaved      int // all writes that are not synced yet
 	savedAt      int // the tick at which the disk last kept up
-	slowness     int // the ticks that recent syncs took; it fades
+	slowness     int // the ticks that recent syncs, reads and entries took; it fades
+	lags         lags
+	readFor      time.Duration // how long the loop has read the log for since the last tick
 
 	requests requests
 	office   *office // nil unless Raft says that this node leads
@@ -73,7 +77,7 @@ func newReplica(n *Node, s session) *replica {
 	f := s.folder
 	r := &replica{
 		session: s, node: n, cfg: &n.cfg, id: f.identity.Load().Id, cluster: f.identity.Load().Cluster,
-		tasks: make(chan func(), 256), appends: newQueue[appendJob](), applies: newQueue[*raftpb.Message](),
+		tasks: make(chan func(), 256), appends: newQueue[appendJob](), applies: newQueue[*raftpb.Message](), accused: wait.NewSignal(),
 		hard: f.hardState(n.floor.term), terms: f.log.Terms(), applied: f.store.Applied(),
 		addrs: map[uint64]string{}, floor: n.floor.raise(floor{log: n.committed}), requests: newRequests(), room: semaphore.NewWeighted(maxPendingBytes),
 	}
@@ -161,7 +165,8 @@ func (r *replica) tick() {
 	if r.ticks%fadeTicks == 0 {
 		r.slowness--
 	}
-	r.slowness = max(r.slowness, r.ticks-r.savedAt)
+	r.lags.tick(r.folder.store.Applied().Index, r.node.reads.turn())
+	r.slowness, r.readFor = max(r.slowness, r.ticks-r.savedAt, r.lags.applying, r.lags.reading), 0
 	// An election's clock starts once the vote is on disk. Otherwise a sync longer
 	// than the timeout would make every election time out.
 	if r.unsavedVotes == 0 || r.office != nil {
@@ -189,6 +194,7 @@ func (r *replica) advance() {
 			case raft.LocalAppendThread:
 				r.save(m)
 			case raft.LocalApplyThread:
+				r.lags.released = m.Entries[len(m.Entries)-1].GetIndex()
 				r.applies.push(m)
 			default:
 				r.send(m)

@@ -30,7 +30,10 @@ func (r *replica) sendSnapshot(l letter) {
 		result := raft.SnapshotFinish
 		if err := r.orderCopy(office.ctx, addr, l); err != nil && office.ctx.Err() == nil {
 			r.cfg.Logger.Warn("a node could not copy the database", "node", addr, "error", err)
-			r.node.noteDamage(r.folder, err)
+			// The fault may be the receiver's disk, so only this node's own reads condemn its database.
+			if r.node.noteDamage(r.folder, err); status.Code(err) == codes.DataLoss {
+				r.accused.Raise()
+			}
 			result = raft.SnapshotFailure
 			r.node.sleep(office.ctx, retryTicks)
 		}
@@ -64,9 +67,6 @@ func (r *replica) orderCopy(ctx context.Context, addr string, l letter) error {
 	}
 	if err == nil || errors.Is(err, io.EOF) { // the receiver's reason comes with its reply
 		_, err = stream.CloseAndRecv()
-	}
-	if status.Code(err) == codes.DataLoss {
-		return fmt.Errorf("%w, says %s: %s", store.ErrDamaged, addr, status.Convert(err).Message())
 	}
 	return err
 }
@@ -110,6 +110,10 @@ func (r *replica) receiveSnapshot(ctx context.Context, l letter) error {
 			return nil
 		})
 	})
+	if store.Unreadable(err) && !errors.Is(err, ErrDisk) { // It is this node's disk, and says nothing of either database.
+		r.end(errors.New("cannot read the copy that it has received: " + err.Error()))
+		return r.ended(ErrNotReady)
+	}
 	r.node.makeRoom(r.folder.identity.Load(), err)
 	return err
 }

@@ -67,11 +67,15 @@ func (n *Node) learn(own *pb.QuorumRoster) statuses {
 	return heard
 }
 
-// follow moves the node to the cluster that an override has made of its own, if there is one.
+// follow moves the node to the cluster that an override has made of its own, if there is one. The database need not be open.
 func (n *Node) follow(f *folder, heard statuses) error {
-	next := heard.successor(f.status(pb.QuorumState_QUORUM_STATE_STARTING))
+	own, last := f.identity.Load(), f.log.Last()
+	next := heard.successor(&pb.QuorumStatus{Cluster: own.Cluster, Forks: own.Forks, AdmittedBy: own.AdmittedBy, LastTerm: last.Term, LastIndex: last.Index})
 	if next == nil {
 		return nil
+	}
+	if own.Cluster != n.cluster { // The floor is another folder's.
+		n.floor = nil
 	}
 	if err := f.fork(next.Cluster, next.Forks); err != nil {
 		return err

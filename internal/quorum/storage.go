@@ -3,6 +3,7 @@ package quorum
 import (
 	"errors"
 	"log/slog"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -41,8 +42,15 @@ func snapshotPosition(s *raftpb.Snapshot) raftlog.Position {
 // error anyway, in a way that could not be told from a bug.
 type readFault struct{ err error }
 
+// Entries gives none that have been applied once reading has taken half of this tick, so that heartbeats leave on time.
+// Raft wants those only for a node that is behind, and asks again at that node's next answer.
 func (s raftStorage) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
+	if lo > s.Base() && lo <= s.r.applied.Index && s.r.readFor > s.r.cfg.tick/2 {
+		return nil, nil
+	}
+	began := time.Now()
 	entries, err := s.Log.Entries(lo, hi, maxSize)
+	s.r.readFor += time.Since(began)
 	if err != nil && !errors.Is(err, raft.ErrCompacted) && !errors.Is(err, raft.ErrUnavailable) {
 		panic(readFault{err})
 	}

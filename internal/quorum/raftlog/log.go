@@ -107,8 +107,9 @@ func (l *Log) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 	}
 	const overhead = 32 // at least an encoded entry's size beyond its data
 	var entries []*raftpb.Entry
+	ahead := readAhead{fs: l.fs, most: maxSize}
 	for index, size := lo, uint64(0); index < hi; index++ {
-		frame, err := l.frameLocked(l.places[index-l.base-1])
+		frame, err := l.frameLocked(&ahead, l.places[index-l.base-1:hi-l.base-1])
 		if err != nil {
 			return nil, err
 		}
@@ -121,19 +122,17 @@ func (l *Log) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 	return entries, nil
 }
 
-func (l *Log) frameLocked(p *place) (*pb.QuorumFrame, error) {
+// frameLocked returns the frame at the first of the places that are wanted.
+func (l *Log) frameLocked(ahead *readAhead, wanted []*place) (*pb.QuorumFrame, error) {
+	p := wanted[0]
 	if p.frame != nil {
 		return p.frame, nil
 	}
-	file, err := l.fs.Open(p.path)
+	data, err := ahead.read(wanted)
 	if err != nil {
 		return nil, err
 	}
-	defer file.Close()
-	data, frame := make([]byte, p.size), new(pb.QuorumFrame)
-	if n, err := file.ReadAt(data, p.offset); n < len(data) {
-		return nil, fmt.Errorf("read %s: %w", p.path, err)
-	}
+	frame := new(pb.QuorumFrame)
 	if _, whole := ReadFrame(data, frame); !whole {
 		return nil, fmt.Errorf("%s: %w: bad checksum at byte %d", p.path, ErrCorrupt, p.offset)
 	}

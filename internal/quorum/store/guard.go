@@ -83,6 +83,13 @@ func (g *guard) Rename(oldname, newname string) error {
 	return g.hide(g.FS.Rename(oldname, newname))
 }
 
+// List hides its errors, as Create does: Open lists the folder once more after it has started compactions.
+// Whatever pebble makes of an empty list cannot reach the disk.
+func (g *guard) List(dir string) ([]string, error) {
+	names, err := g.FS.List(dir)
+	return names, g.hide(err)
+}
+
 func (g *guard) hide(err error) error {
 	if err != nil {
 		g.fail(err)

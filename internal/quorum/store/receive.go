@@ -18,7 +18,7 @@ import (
 func (s *Store) Incoming() string { return s.cfg.FS.PathJoin(s.cfg.Dir, "incoming") }
 
 // Receive stores what Send sent in dir, checks it, and returns its position in the log. Each sound
-// table stays in cache even if the copy fails. ErrDamaged means that it arrived as it was sent, and is not sound.
+// table stays in cache even if the copy fails. ErrDamaged means that it arrived as it was sent, and does not read back sound, for which either disk may be to blame.
 func (c Config) Receive(ctx context.Context, dir string, cache Cache, next func() (*pb.QuorumChunk, error)) (*pb.QuorumApplied, error) {
 	err := c.receiveFiles(dir, cache, next, func(table, stamp string) error {
 		// Damage on the sender's disk must not spread.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -87,8 +88,13 @@ func (c Config) openDamaged(dir string) (*database, error) {
 		BackgroundError: func(error) {}, DataCorruption: func(pebble.DataCorruptionInfo) {},
 	}
 	var err error
-	d.DB, err = pebble.Open(dir, options)
-	return d, err
+	if d.DB, err = pebble.Open(dir, options); err != nil {
+		return nil, cmp.Or(d.guard.err(), err)
+	}
+	if err := d.guard.err(); err != nil {
+		return nil, errors.Join(err, d.DB.Close())
+	}
+	return d, nil
 }
 
 // fill copies from one source until that fails, and then goes on from the other.

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -102,7 +103,9 @@ func (c Config) Replace(dir string) error {
 		return err
 	}
 	// The name sorts after the live one, and before that of any later snapshot.
-	return c.FS.Rename(dir, live+"+")
+	snapshot, count, _ := strings.Cut(strings.TrimRight(c.FS.PathBase(live), "+"), "~") // Version 0.4 added a + each time.
+	repairs, _ := strconv.ParseUint(count, 16, 64)
+	return c.FS.Rename(dir, c.FS.PathJoin(c.Dir, fmt.Sprintf("%s~%016x", snapshot, repairs+1)))
 }
 
 // adopt makes the database in dir the live one.
