@@ -31,9 +31,12 @@ type cohorts struct {
 type cohort struct {
 	From, To       int64
 	Opened, Closed time.Duration
-	Score          score
-	Outcomes       int
-	Arrived        []amounts // By class of delay.
+	// ByReplies says that Score is weighted by the replies that were served. Version 0.4 weighed a request by p(1-p).
+	ByReplies bool
+	Score     score
+	Everyone  everyone
+	Outcomes  int
+	Arrived   []amounts // By class of delay.
 }
 
 // amounts holds a number for each kind of outcome, such as their weighted size. Each kind has its own delays.
@@ -87,7 +90,7 @@ func (c *cohorts) add(now time.Duration, r *Record, predicted float64, missingIs
 	} else if own == nil {
 		c.Usual.learn(now, c.List)
 		c.age(now)
-		c.List = append(c.List, cohort{From: r.Issued, To: r.Issued, Opened: now, Closed: now})
+		c.List = append(c.List, cohort{From: r.Issued, To: r.Issued, Opened: now, Closed: now, ByReplies: true})
 		own = &c.List[len(c.List)-1]
 	}
 	// Some requests of the first seconds were never counted, so their outcomes would inflate the effect.
@@ -99,6 +102,10 @@ func (c *cohorts) add(now time.Duration, r *Record, predicted float64, missingIs
 		delay = now - max(own.Closed-time.Duration(own.To-r.Issued)*time.Second, own.Opened)
 	} else if own.From = min(own.From, r.Issued); r.Issued >= own.To {
 		own.To, own.Closed = r.Issued, now
+	}
+	if own.ByReplies {
+		r = r.asServed()
+		own.Everyone.add(r, r.counts(missingIsZero))
 	}
 	own.Score.add(r, r.counts(missingIsZero))
 	if r.HasOutcome {
@@ -128,9 +135,10 @@ func (c *cohorts) age(now time.Duration) {
 	for i, next := range c.List {
 		switch last := len(kept) - 1; {
 		case now-next.Closed > memory || len(c.List)-i >= maxCohorts:
-		case last >= 0 && next.From > kept[last].To && float64(next.To-kept[last].From) <= (now-next.Closed).Seconds()/3:
+		case last >= 0 && next.ByReplies == kept[last].ByReplies && next.From > kept[last].To && float64(next.To-kept[last].From) <= (now-next.Closed).Seconds()/3:
 			kept[last].To, kept[last].Closed = next.To, next.Closed
 			kept[last].Score.join(&next.Score)
+			kept[last].Everyone.join(&next.Everyone)
 			kept[last].Outcomes += next.Outcomes
 			for class, a := range next.Arrived {
 				kept[last].file(class, a)

@@ -186,14 +186,16 @@ func (e *Estimator) Estimates() *ebbv1.Estimates {
 		if estimate := estimate(w.Name, readings[i]); estimate != nil && utf8.ValidString(cell.Segment) {
 			c := e.curveOf(cell)
 			v := w.Cohorts.judge(e.now, readings[i].since.From, w.outcomes(c.OutcomeSpan.usual()), segments[cell.plan()], anyHarm)
-			estimate.HarmUnproven = !v.proven
+			estimate.HarmUnproven, estimate.HarmsServed = !v.proven, v.proven && v.hurts
+			shortfall := w.Cohorts.selection()
+			estimate.Unproven = estimate.Unproven || estimate.HarmsServed || shortfall > 0 && estimate.Low <= shortfall
 			estimate.Premature = !v.loses && (estimate.Uplift < 0 && !v.settled || estimate.High < 0)
 			if !e.missingIsZero {
 				estimate.Bias = c.Answers.bias(readings[i].uneven || w.Gaps.beyond(runningUnevenSigmas))
 				estimate.Suspect = w.Gaps.beyond(suspectSigmas)
 				if estimate.Bias == ebbv1.Bias_BIAS_UNEVEN {
 					sure := readings[i].despite(w.outcomes(c.OutcomeSpan.usual()), c.Y/c.N)
-					estimate.HelpsAnyway, estimate.HarmsAnyway = sure.Low > 0, sure.High < 0 && v.proven
+					estimate.HelpsAnyway, estimate.HarmsAnyway = sure.Low > shortfall, sure.High < 0 && v.proven
 				}
 			}
 			out.Estimates = append(out.Estimates, estimate)

@@ -45,6 +45,7 @@ type guardrail struct {
 	tolerated     float64
 	missingIsZero bool
 	outcomes      extremes // The range of those that have not been seen.
+	shortfall     float64  // See [cohorts.selection].
 }
 
 func (g guardrail) judge(now time.Duration, w *watch, usual extremes, segments int) *ebbv1.GuardrailVerdict {
@@ -68,6 +69,7 @@ func (g guardrail) judge(now time.Duration, w *watch, usual extremes, segments i
 		if v.Uneven || w.Gaps.beyond(suspectSigmas) {
 			doubt = g.possible
 		}
+		g.shortfall = c.selection()
 		v.Kept = proves(g.mirror(now, c), g.within(doubt, c.Usual))
 	}
 	return v
@@ -126,7 +128,9 @@ func (g guardrail) mirror(now time.Duration, c *cohorts) *cohorts {
 	mirrored, arrivals, heard := c.clone(), c.arrivals(now), !g.missingIsZero
 	for i, own := range slices.Backward(c.List) {
 		s, due := &mirrored.List[i].Score, arrivals.due(now, &own)
-		s.Effect = s.Effect.times(-1)
+		if s.Effect = s.Effect.times(-1); !own.Everyone.chosen() {
+			s.Effect[0] += g.shortfall * s.Reach
+		}
 		s.Reach *= arrivals.overall(due)
 		if !heard { // Recording may have stopped, and no later control shows that it went on.
 			*s = score{Weight: s.Weight, Assigned: s.Assigned}

@@ -90,6 +90,7 @@ func harmSigmas(length time.Duration, whole bool, segments int) float64 {
 type verdict struct {
 	settled bool // It is known how late outcomes come.
 	loses   bool // The recent requests show some loss, once outcomes on their way are allowed for.
+	hurts   bool // Their served replies show a clear one.
 	proven  bool
 	from    time.Duration // When the shortest window that proves it began.
 }
@@ -125,7 +126,11 @@ func (t *trial) extend(c *cohort, longest time.Duration, whole bool, segments in
 func (c *cohorts) judge(now, recent time.Duration, usual extremes, segments int, by measure) verdict {
 	arrivals, wild := c.arrivals(now), usual.size()+spanSlack*usual.width()
 	ripe, early := trial{measure: by}, trial{measure: by}
-	var latest score
+	var latest cohort
+	count := func(c *cohort) {
+		latest.Score.join(&c.Score)
+		latest.Everyone.join(&c.Everyone)
+	}
 	for i := len(c.List) - 1; i >= 0 && arrivals.share != nil; i-- {
 		own := c.List[i]
 		if own.Score.Shown.YY > wild*wild*own.Score.Shown.N {
@@ -135,8 +140,8 @@ func (c *cohorts) judge(now, recent time.Duration, usual extremes, segments int,
 		isRipe := arrivals.settled && arrivals.overall(due) >= ripeShare
 		hope, bounded := arrivals.hope(&own, due)
 		best := own
-		best.Score.Effect[0] += hope
-		own.Score.Effect[0] += arrivals.credit(&own, due)
+		best.allow(hope)
+		own.allow(arrivals.credit(&own, due))
 		if isRipe && (ripe.end > 0 || c.finished(now, i)) {
 			ripe.extend(&own, now-recent, i == 0, segments)
 		}
@@ -144,12 +149,15 @@ func (c *cohorts) judge(now, recent time.Duration, usual extremes, segments int,
 			early.extend(&best, now-recent, i == 0, segments)
 		}
 		switch {
-		case own.Closed < recent && latest.Weight > 0:
+		case own.Closed < recent && latest.Score.Weight > 0:
 		case arrivals.settled:
-			latest.join(&own.Score)
+			count(&own)
 		case early.end > 0:
-			latest.join(&best.Score)
+			count(&best)
 		}
 	}
-	return verdict{settled: arrivals.settled, loses: latest.sigmas() < 0, proven: ripe.proven || early.proven, from: max(ripe.from, early.from)}
+	return verdict{
+		settled: arrivals.settled, loses: latest.Score.sigmas() < 0 || latest.Everyone.Score.sigmas() < 0, hurts: latest.Score.sigmas() < -z95,
+		proven: ripe.proven || early.proven, from: max(ripe.from, early.from),
+	}
 }

@@ -74,7 +74,7 @@ func (s *score) gaps() *gaps {
 	return &gaps{Assigned: s.Assigned, Answered: tilt{s.Effect[1], (s.Shown.N + s.Expected.N) / 2}, Heaviest: s.heaviest()}
 }
 
-// heaviest is about the largest z. It is one, unless requests are sampled.
+// heaviest is about the largest z. It grows with sampling, and with the weight of a control.
 func (s *score) heaviest() float64 { return 2 * s.Assigned.Variance / s.Weight }
 
 func (s *score) mean() float64 { return s.Expected.Y / s.Expected.N }

@@ -118,8 +118,8 @@ func (w *watch) tameOutcome(r *Record, posted, predicted float64, usual extremes
 // TooEarly reports whether e shows a loss before a plan's late or rare gains could have come.
 // Acting on it would stop the records that could show them.
 func TooEarly(e *ebbv1.Estimate) bool {
-	return e.Premature || e.High < 0 && e.Delivered > 0 && e.Delivered < earlyReplies && e.WindowSeconds < (earlyFor+stretch).Seconds()
+	return e.Premature || (e.High < 0 || e.HarmsServed) && e.Delivered > 0 && e.Delivered < earlyReplies && e.WindowSeconds < (earlyFor+stretch).Seconds()
 }
 
 // Harms reports whether e is reason to withdraw a plan: harm is proven, and has not ended.
-func Harms(e *ebbv1.Estimate) bool { return e.High < 0 && !e.HarmUnproven }
+func Harms(e *ebbv1.Estimate) bool { return e.HarmsServed || e.High < 0 && !e.HarmUnproven }
