@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/failure"
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/base/pulse"
 	"github.com/lanternfeed/ebb/internal/client/choose"
@@ -36,6 +37,12 @@ func Do[T any](ctx context.Context, c *Client, in choose.Input, arrived time.Tim
 	in.Barred = c.script.Barred != nil && c.script.Barred(ctx)
 	remote, _ := ctx.(*Remote)
 	process := remote.process()
+	if remote != nil {
+		in.Crowded = remote.Crowded
+	} else {
+		in.Crowded = c.room.Enter(now)
+		defer func() { c.room.Leave(mono.Quick()) }()
+	}
 	d := c.decide(now, &in, process)
 	place.VetTime(&d, now.Sub(start))
 	if c.script.Decided != nil {
@@ -63,7 +70,7 @@ func Do[T any](ctx context.Context, c *Client, in choose.Input, arrived time.Tim
 		} else if ending == choose.Enhanced {
 			res.Value, res.Version = *extra.value, extra.attempt.versions.Name()
 		}
-		replied = mono.Quick()
+		replied, res.Err = mono.Quick(), failure.Contained(res.Err)
 		d, ending, res.Plan = extra.account(ending)
 		d.Assignment.Served = res.Version
 	}
