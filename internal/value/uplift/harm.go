@@ -62,6 +62,15 @@ func (s *score) join(t *score) {
 	s.Assigned, s.Controls = s.Assigned.plus(t.Assigned), s.Controls.plus(t.Controls)
 }
 
+// scale multiplies every z.
+func (s *score) scale(k float64) {
+	was := *s
+	*s = score{Weight: k * was.Weight, Effect: was.Effect.times(k), Reach: k * was.Reach, Controls: was.Controls}
+	s.Assigned = tilt{k * was.Assigned.Sum, k * k * was.Assigned.Variance}
+	s.Shown.add(k*k, was.Shown)
+	s.Expected.add(k*k, was.Expected)
+}
+
 func (s *score) sigmas() float64 {
 	effect, variance := s.effect()
 	return effect / math.Sqrt(variance)
@@ -142,6 +151,8 @@ func (c *cohorts) judge(now, recent time.Duration, usual extremes, segments int,
 		best := own
 		best.allow(hope)
 		own.allow(arrivals.credit(&own, due))
+		own.weighByPrecision()
+		best.weighByPrecision()
 		if isRipe && (ripe.end > 0 || c.finished(now, i)) {
 			ripe.extend(&own, now-recent, i == 0, segments)
 		}

@@ -89,8 +89,9 @@ func (s *score) sway(lacking extremes, luck float64) extremes {
 // uneven reports whether the arms have differed since some time. A long even past does not hide that.
 func (c *cohorts) uneven() bool {
 	var since score
-	for i := range slices.Backward(c.List) {
-		if since.join(&c.List[i].Score); since.gaps().beyond(windowUnevenSigmas) {
+	for _, own := range slices.Backward(c.List) {
+		own.weighByPrecision()
+		if since.join(&own.Score); since.gaps().beyond(windowUnevenSigmas) {
 			return true
 		}
 	}

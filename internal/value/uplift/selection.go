@@ -26,18 +26,21 @@ type everyone struct {
 	Score score
 	// These are the count of requests, and the sums of their chances and of the squares of those.
 	Chances vector
+	Odds    float64 // The sum of their odds.
 }
 
 func (e *everyone) add(served *Record, counts bool) {
 	weighted, p := *served, served.Probability
 	weighted.SampleRate *= p
 	e.Score.add(&weighted, counts)
-	e.Chances = e.Chances.plus(vector{1, p, p * p}.times(indicator(served.First) * (1 - p) / served.SampleRate))
+	if served.First {
+		e.Chances, e.Odds = e.Chances.plus(vector{1, p, p * p}.times((1-p)/served.SampleRate)), e.Odds+p/served.SampleRate
+	}
 }
 
 func (e *everyone) join(other *everyone) {
 	e.Score.join(&other.Score)
-	e.Chances = e.Chances.plus(other.Chances)
+	e.Chances, e.Odds = e.Chances.plus(other.Chances), e.Odds+other.Odds
 }
 
 func (e *everyone) chosen() bool {
@@ -48,6 +51,14 @@ func (e *everyone) chosen() bool {
 func (c *cohort) allow(effect float64) {
 	if c.Score.Effect[0] += effect; c.Score.Weight > 0 {
 		c.Everyone.Score.Effect[0] += effect * c.Everyone.Score.Weight / c.Score.Weight
+	}
+}
+
+// weighByPrecision makes a cohort count among others by what its coins can tell. Otherwise a time with few controls would drown those with many.
+func (c *cohort) weighByPrecision() {
+	if e := &c.Everyone; e.Odds > 0 {
+		c.Score.scale(e.Chances[1] / e.Odds)
+		e.Score.scale(e.Chances[1] / e.Odds * e.Chances[1] / e.Chances[0])
 	}
 }
 
