@@ -44,7 +44,7 @@ func (c *tokenClock) hear(now mono.Time, wall, relays time.Time) {
 		c.votes--
 	}
 	if now.Sub(c.polledAt) >= pollFor {
-		if c.votes > 0 {
+		if c.votes > 0 && !wall.Before(c.prunedBefore) {
 			c.born, c.bornAt = wall.Round(0), now
 		}
 		c.polledAt, c.votes = now, 0
@@ -63,6 +63,9 @@ func (c *tokenClock) consult(now mono.Time, wall time.Time, synced func() bool) 
 
 func (c *tokenClock) read(now mono.Time, wall time.Time) time.Time {
 	steady := c.born.Add(now.Sub(c.bornAt))
+	if wall.Before(c.prunedBefore) && steady.Before(c.prunedBefore) { // It was already behind at the start.
+		c.born, c.bornAt, steady = c.prunedBefore, now, c.prunedBefore
+	}
 	if c.ignoring = steady.Sub(wall) > maxStepBack; c.ignoring || wall.Before(c.prunedBefore) && wall.Before(steady) {
 		return steady
 	}
