@@ -222,7 +222,7 @@ func (s *session) receive(conn *link.Conn) error {
 		s.route.Heard(now, left)
 		s.relaxed = g.GetRelax()
 		s.route.Relax(s.relaxed)
-		s.route.NoLedger(g.GetNoLedger())
+		s.route.NoLedger(now, g.GetNoLedger())
 		s.route.Far(now, g.GetFar())
 		if urgent {
 			s.route.Hurry(now)

@@ -255,7 +255,7 @@ func TestAPeerTurnsBackAtOnceFromAHomeWithNoLedger(t *testing.T) {
 		r.Connected(now)
 		r.Step(now)
 		r.Heard(now, 4*time.Second)
-		if r.NoLedger(true); r.Step(now) != want {
+		if r.NoLedger(now, true); r.Step(now) != want {
 			t.Errorf("it did not choose %v", want)
 		}
 	}
@@ -311,7 +311,7 @@ func TestAPeerSpendsNoTimeOnASecondRelayWithNoLedger(t *testing.T) {
 		r.Connected(now)
 		r.Step(now)
 		r.Heard(now, 4*time.Second)
-		r.NoLedger(r.at != 2)
+		r.NoLedger(now, r.at != 2)
 		return r.at, r.Step(now)
 	}
 	expect := func(now mono.Time, when string, first int) {

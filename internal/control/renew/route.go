@@ -117,7 +117,8 @@ type Route struct {
 	recordWaits backoff.ExponentialBackOff
 	recordBy    mono.Time // zero while records get through
 	unrecorded  bool
-	skips       int // how many more relays with no ledger it passes over
+	noLedger    bool // what the last grant said
+	skips       int  // how many more relays with no ledger it passes over
 }
 
 // NewRoute returns a route over at least one relay.
@@ -175,7 +176,7 @@ func (r *Route) TimedOut(now mono.Time) {
 // Connected starts a connection. The first renewal is due at once.
 func (r *Route) Connected(now mono.Time) {
 	r.connected, r.nextAsk, r.waiting, r.unhealthy, r.beats = now, now, false, false, false
-	r.recordBy, r.unrecorded, r.restless, r.greeted = 0, false, 0, false
+	r.recordBy, r.unrecorded, r.restless, r.greeted, r.noLedger = 0, false, 0, false, false
 	r.leaveAt = now.Add(awayFor + r.upTo(awayFor))
 }
 
@@ -230,8 +231,13 @@ func (r *Route) Recorded(now mono.Time, answered bool) {
 }
 
 // NoLedger takes what a grant says of the relay's own calls of the ledger. A peer that has only
-// come home turns back at once, and one that came in search of the ledger goes on.
-func (r *Route) NoLedger(failing bool) {
+// come home turns back at once, and one that came in search of the ledger goes on. Any other counts
+// it as it would a record's answer, since notices get none.
+func (r *Route) NoLedger(now mono.Time, failing bool) {
+	if failing && !r.unrecorded || !failing && r.noLedger {
+		r.Recorded(now, !failing)
+	}
+	r.noLedger = failing
 	switch {
 	case r.greeted:
 	case !failing:

@@ -18,7 +18,7 @@ func TestAPeerSettlesOnARelayOfItsZoneIfThereIsOne(t *testing.T) {
 				switch r.Step(now) {
 				case Ask:
 					r.Heard(now, lease.Max)
-					r.NoLedger(false)
+					r.NoLedger(now, false)
 					r.Far(now, at >= near)
 				case Move:
 					at, _ = r.Next(now)
