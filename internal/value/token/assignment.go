@@ -5,9 +5,12 @@
 package token
 
 import (
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"math"
+	"strings"
 )
 
 // MaxName is the longest segment, plan or version name, in bytes.
@@ -35,7 +38,7 @@ type Assignment struct {
 	Segment string
 	Plan    string // The candidate, picked before the coin. Empty if there was none.
 	Version string // Plan's, in the configuration.
-	// Served is the version that the hosts of an enhanced reply stated. A token leaves it out if it has no room.
+	// Served is the version that the hosts of an enhanced reply stated. A token abridges one that it has no room for.
 	Served string
 
 	Treated   bool // The coin said to attempt Plan, whatever came of it.
@@ -93,7 +96,7 @@ func (a *Assignment) HasRoomFor(plan, version string) bool {
 }
 
 // optional says which of its optional parts a's token has, and has room for.
-func (a *Assignment) optional() (served, features, shared bool) {
+func (a *Assignment) optional() (served string, features, shared bool) {
 	room := 3*MaxName - len(a.Segment) - len(a.Plan) - len(a.Version)
 	if r := &a.Refused; r.Plan != "" {
 		room -= refusedSize + 2 + len(r.Plan) + len(r.Version)
@@ -101,10 +104,31 @@ func (a *Assignment) optional() (served, features, shared bool) {
 	if size := 3 + len(a.Shared.Plans) + 4*MaxSharing; a.Shared != (Shared{}) && size <= room {
 		shared, room = true, room-size
 	}
-	if served = a.Served != "" && a.Delivered && len(a.Served) <= min(MaxName, room-1); served {
-		room -= 1 + len(a.Served)
+	if a.Delivered {
+		served = abridge(a.Served, min(MaxName, room-1))
+	}
+	if served != "" {
+		room -= 1 + len(served)
 	}
 	return served, a.Features.Layout != 0 && room > FeaturesSize, shared
+}
+
+// abridge returns a version if it fits in room, and otherwise its start, "~" and the start of its SHA-256.
+// The start goes whole or not at all, so that a version has few spellings.
+func abridge(version string, room int) string {
+	const startBytes, sumBytes = 80, 6
+	if len(version) <= max(room, 0) {
+		return version
+	}
+	sum := sha256.Sum256([]byte(version))
+	start, end := strings.ToValidUTF8(version[:min(len(version), startBytes)], ""), "~"+hex.EncodeToString(sum[:sumBytes])
+	switch {
+	case len(start)+len(end) <= room:
+		return start + end
+	case len(end) <= room:
+		return end
+	}
+	return ""
 }
 
 // A Leveler gives the geometric mean, to within a few percent, of the sizes of a request's nonzero

@@ -84,7 +84,7 @@ func appendBody(b []byte, a *Assignment) []byte {
 	served, features, shared := a.optional()
 	b = append(b, format, bit(a.Treated, flagTreated)|bit(a.Delivered, flagDelivered)|
 		bit(a.Sticky, flagSticky)|bit(sampled, flagSampled)|bit(a.Unlisted, flagUnlisted)|bit(a.Refused.Plan != "", flagRefused)|
-		bit(served, flagServed))
+		bit(served != "", flagServed))
 	b = le.AppendUint64(b, a.ID.Source)
 	b = le.AppendUint32(b, uint32(a.Issued))
 	b = le.AppendUint16(le.AppendUint32(b, uint32(a.User)), uint16(a.User>>32))
@@ -101,8 +101,8 @@ func appendBody(b []byte, a *Assignment) []byte {
 		b = le.AppendUint16(le.AppendUint32(le.AppendUint32(b, bits32(r.Probability)), bits32(r.Hint)), Short(r.Shift))
 		b = appendNames(b, r.Plan, r.Version)
 	}
-	if served {
-		b = appendNames(b, a.Served)
+	if served != "" {
+		b = appendNames(b, served)
 	}
 	if features {
 		b = a.Features.AppendTo(append(b, tagFeatures))
