@@ -40,3 +40,32 @@ func (e *early) release(id token.ID, to func(uplift.Record)) {
 		}
 	}
 }
+
+func (e *early) holds(id token.ID) bool {
+	_, newer := e.Newer[id]
+	_, older := e.Older[id]
+	return newer || older
+}
+
+// noticeGap is how far from the latest notice, by arrival and by issue, an outcome is taken to have merely overtaken its own.
+const noticeGap = 2 * time.Second
+
+// strays does the same for the outcome with no name. Most of those that come first are only just ahead of their notices, and are not held.
+// The field names are the stored format.
+type strays struct {
+	Held early
+	// These are when the latest notice came, and was issued.
+	At     time.Duration
+	Issued int64
+}
+
+// admits reports whether a record with no name counts now where silence is zero. Otherwise it is held.
+func (s *strays) admits(at time.Duration, r *uplift.Record) bool {
+	if s.Held.age(at); !r.HasOutcome {
+		s.At, s.Issued = at, r.Issued
+	} else if r.First && s.At != 0 && max(at-s.At, time.Duration(apart(s.Issued, r.Issued))*time.Second) > noticeGap {
+		s.Held.hold(r)
+		return false
+	}
+	return true
+}

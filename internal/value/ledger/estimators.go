@@ -17,6 +17,7 @@ import (
 // change its mind without losing what was learned. They follow a named outcome only where it decides something.
 type estimators struct {
 	unknown, zero *uplift.Estimator
+	strays        strays
 	named         []*followed
 	byPlan        map[string][]*followed
 }
@@ -33,8 +34,9 @@ func (e *estimators) observe(at time.Duration, rows *block.Block, counted func(t
 	return rows.Each(func(r *uplift.Record) error {
 		// While notices are lost, the requests that have a named outcome are no fair sample for any other outcome.
 		if r.First = r.First && r.Name == ""; r.Name == "" {
-			e.unknown.Observe(at, r)
-			e.zero.Observe(at, r)
+			if e.unknown.Observe(at, r); e.strays.admits(at, r) {
+				e.zero.Observe(at, r)
+			}
 		}
 		if len(e.named) == 0 || r.HasOutcome && r.Name == "" {
 			return nil
@@ -64,37 +66,56 @@ func (e *estimators) observeNamed(at time.Duration, r *uplift.Record, noticed bo
 	}
 }
 
-// namedMark ends saved estimators that have named ones, after those and their length. Version 0.3 reads no further than the first two.
-const namedMark = "named outcomes\n"
+// These end the optional parts of saved estimators, each after its length. An earlier version reads no further than the first two estimators, or those and the last part.
+const strayMark, namedMark = "stray outcomes\n", "named outcomes\n"
+
+var errShortEstimators = errors.New("the saved estimators are cut short")
 
 func (e *estimators) encode() ([]byte, error) {
 	unknown, err1 := e.unknown.MarshalBinary()
 	zero, err2 := e.zero.MarshalBinary()
-	saved := slices.Concat(be.AppendUint64(nil, uint64(len(unknown))), unknown, zero)
-	if len(e.named) == 0 {
-		return saved, errors.Join(err1, err2)
+	saved, err := bytes.NewBuffer(slices.Concat(be.AppendUint64(nil, uint64(len(unknown))), unknown, zero)), errors.Join(err1, err2)
+	if e.strays.At != 0 {
+		err = errors.Join(err, appendPart(saved, strayMark, &e.strays))
 	}
-	var named bytes.Buffer
-	err := gob.NewEncoder(&named).Encode(e.named)
-	return append(be.AppendUint64(append(saved, named.Bytes()...), uint64(named.Len())), namedMark...), errors.Join(err1, err2, err)
+	if len(e.named) > 0 {
+		err = errors.Join(err, appendPart(saved, namedMark, &e.named))
+	}
+	return saved.Bytes(), err
+}
+
+func appendPart[T any](saved *bytes.Buffer, mark string, part *T) error {
+	start := saved.Len()
+	err := gob.NewEncoder(saved).Encode(part)
+	saved.Write(append(be.AppendUint64(nil, uint64(saved.Len()-start)), mark...))
+	return err
+}
+
+// cutPart reads the part that data ends with, if that has the mark.
+func cutPart[T any](data []byte, mark string, part *T) (rest []byte, err error) {
+	rest, ok := bytes.CutSuffix(data, []byte(mark))
+	if !ok {
+		return data, nil
+	}
+	end := len(rest) - 8
+	if end < 0 || be.Uint64(rest[end:]) > uint64(end) {
+		return nil, errShortEstimators
+	}
+	start := end - int(be.Uint64(rest[end:]))
+	return rest[:start], gob.NewDecoder(bytes.NewReader(rest[start:end])).Decode(part)
 }
 
 func (e *estimators) decode(data []byte) error {
-	errShort := errors.New("the saved estimators are cut short")
-	if rest, ok := bytes.CutSuffix(data, []byte(namedMark)); ok {
-		end := len(rest) - 8
-		if end < 0 || be.Uint64(rest[end:]) > uint64(end) {
-			return errShort
-		}
-		data = rest[:end-int(be.Uint64(rest[end:]))]
-		var named []*followed
-		if err := gob.NewDecoder(bytes.NewReader(rest[len(data):end])).Decode(&named); err != nil {
-			return err
-		}
+	var named []*followed
+	data, err1 := cutPart(data, namedMark, &named)
+	data, err2 := cutPart(data, strayMark, &e.strays)
+	if err := errors.Join(err1, err2); err != nil {
+		return err
+	} else if named != nil {
 		e.follow(named)
 	}
 	if len(data) < 8 || be.Uint64(data) > uint64(len(data)-8) {
-		return errShort
+		return errShortEstimators
 	}
 	split := 8 + be.Uint64(data)
 	return errors.Join(e.unknown.UnmarshalBinary(data[8:split]), e.zero.UnmarshalBinary(data[split:]))

@@ -14,7 +14,7 @@ import (
 
 // A request counts for a named outcome only by its notice, because while notices are lost, the requests that have some
 // outcome are no fair sample. A notice that the outcome with no name has overtaken is a duplicate, and is not stored.
-// So the journal carries it to those estimators in a side entry, which has no say in where blocks end.
+// So the journal carries it to those estimators, and to an outcome that is held for it, in a side entry, which has no say in where blocks end.
 
 // overtakenName marks such notices in the seen set. No outcome can have that name.
 const overtakenName = "-"
@@ -59,6 +59,7 @@ func (s *store) observeOvertaken(db pebble.Reader, at time.Duration, notices *bl
 	}
 	notices.Rows = kept
 	return notices.Each(func(r *uplift.Record) error {
+		s.estimators.strays.Held.release(r.ID, func(outcome uplift.Record) { s.estimators.zero.Observe(at, &outcome) })
 		r.First = true
 		s.estimators.observeNamed(at, r, true)
 		return nil

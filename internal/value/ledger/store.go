@@ -202,7 +202,7 @@ func (s *store) add(db pebble.Reader, batch *pebble.Batch, at time.Duration, row
 		case news:
 			kept = append(kept, row)
 		default:
-			if verdicts[i] = verdictDuplicate; !row.HasOutcome() && at != 0 && len(s.estimators.named) > 0 {
+			if verdicts[i] = verdictDuplicate; !row.HasOutcome() && at != 0 && (len(s.estimators.named) > 0 || s.estimators.strays.Held.holds(row.ID)) {
 				repeated = append(repeated, row)
 			}
 		}
