@@ -76,50 +76,51 @@ func (c *Client) Report(ctx context.Context, q Query, missing Missing) (*Report,
 	return scanned, err
 }
 
-// ScanReport makes a report from the records. It reads them twice if [uplift.Tally.Split] asks for that.
+// namesPerScan bounds the memory of a report on very many outcomes.
+const namesPerScan = 128
+
+// ScanReport makes a report from the records. It reads them twice if [uplift.Survey.Again] asks for that, and again for each namesPerScan outcomes.
 func (c *Client) ScanReport(ctx context.Context, q Query, missing Missing) (*Report, error) {
-	report, names := &Report{Scanned: true}, map[string]bool{}
-	var all, unfinished []*uplift.Tally
-	levels := uplift.Levels{}
-	for _, name := range slices.Sorted(maps.Keys(missing)) {
-		t := TallyFor(name, missing[name])
-		t.Levels, all = levels, append(all, t)
-	}
+	report, names, levels := &Report{Scanned: true}, map[string]bool{}, uplift.Levels{}
 	q.Head, q.preview = func(info *ebbv1.LedgerInfo) { report.PrunedBefore = info.PrunedBefore }, levels.Learn
 	since, until, wider := unix(q.Since), unix(q.Until), q.withNeighbors(missing)
-	read := func(tallies []*uplift.Tally) error {
-		return c.Scan(ctx, wider, func(r *Record) (err error) {
-			add := (*uplift.Tally).Add
+	read := func(survey *uplift.Survey) error {
+		return c.Scan(ctx, wider, func(r *Record) error {
 			if r.Issued < since || until != 0 && r.Issued >= until {
-				add = (*uplift.Tally).Witness
+				return survey.Witness(r)
 			} else if report.Remnants = report.Remnants || r.Issued < report.PrunedBefore; r.Name != "" && len(names) < maxNames {
 				names[r.Name] = true
 			}
-			for i := 0; i < len(tallies) && err == nil; i++ {
-				err = add(tallies[i], r)
-			}
-			return err
+			return survey.Add(r)
 		})
 	}
-	err := read(all)
-	for i, t := range all {
-		if split := t.Split(); split != nil {
-			all[i], unfinished = split, append(unfinished, split)
+	unrecorded := func(name string) bool { return name != "" && !names[name] && len(names) < maxNames }
+	for left, first := slices.Sorted(maps.Keys(missing)), true; first || len(left) > 0; first = false {
+		var tallies []*uplift.Tally
+		for _, name := range left[:min(len(left), namesPerScan)] {
+			tallies = append(tallies, TallyFor(name, missing[name]))
 		}
-	}
-	if err == nil && len(unfinished) > 0 {
-		err = read(unfinished)
-	}
-	for _, t := range all {
-		if t.Name == "" || names[t.Name] || len(names) == maxNames {
-			report.Outcomes = append(report.Outcomes, t.Summary())
+		survey := uplift.NewSurvey(levels, tallies)
+		err := read(survey)
+		if err == nil && survey.Again() {
+			err = read(survey)
 		}
+		if err != nil {
+			return report, err
+		}
+		for i, t := range tallies {
+			if tallies[i] = nil; !unrecorded(t.Name) { // Each is as large as all the requests' sums.
+				survey.Fill(t)
+				report.Outcomes = append(report.Outcomes, t.Summary())
+			}
+		}
+		left = slices.DeleteFunc(left[len(tallies):], unrecorded)
 	}
 	for name := range missing {
 		delete(names, name)
 	}
 	report.OtherNames = slices.Sorted(maps.Keys(names))
-	return report, err
+	return report, nil
 }
 
 // withNeighbors widens the period where silence is zero, since a block of IDs that it cuts would seem to have lost notices.

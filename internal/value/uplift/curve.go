@@ -26,6 +26,16 @@ func (c *curve) add(r *Record, n float64) {
 	c.LY += y * r.Level
 }
 
+// learn is add for an Estimator, which takes any record and forgets old ones.
+func (c *curve) learn(r *Record, counts bool) {
+	if r.Treated {
+		return
+	}
+	if c.add(r, indicator(counts)); c.N > curveMemory {
+		c.scale(0.95)
+	}
+}
+
 // admit notes any record of the segment, and brings its level within bounds.
 func (c *curve) admit(r *Record) {
 	c.Answers.add(r)

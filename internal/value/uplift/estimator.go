@@ -63,61 +63,64 @@ func (e *Estimator) Observe(now time.Duration, record *Record) {
 		r.Segment = ""
 	}
 	own := e.find(r.Cell())
-	c := own.curve
+	c, counts := own.curve, r.counts(e.missingIsZero)
+	bySegment := e.predict(c, &r)
+	observe := func(cell *running, r Record) {
+		if !r.randomized() {
+			return
+		}
+		w := e.watch(cell, &r)
+		in, alone := bySegment, r
+		alone.Outcome, alone.Level = record.Outcome, record.Level
+		if byOwn := e.predict(&w.Own, &alone); w.Own.apartFrom(c) {
+			in, r = byOwn, alone
+		}
+		if w.Own.learn(&alone, counts); c.N < curveWarmup {
+			return
+		}
+		if counts || r.HasOutcome {
+			if cell.history == nil {
+				cell.history, cell.hints = entry(e.cells, cell.key), entry(e.hints, cell.key)
+			}
+			w.tameHints(e.now, cell.hints, &r)
+			if r.HasOutcome {
+				r.Outcome = w.tameOutcome(&r, record.Outcome, in.predicted, in.usual)
+			}
+			cell.history.at(e.now, r.HasOutcome).observe(&r, counts, in.predicted, in.delay)
+			e.learnUplift(cell.key, &r, in)
+		}
+		w.Cohorts.add(e.now, &r, in.predicted, e.missingIsZero)
+	}
+	if r.Refused.Plan != "" {
+		if first, ok := r.refused(); ok {
+			observe(e.find(first.Cell()), first)
+			own = e.find(r.Cell()) // The other cell may have taken its room.
+		}
+	}
+	observe(own, r)
+	if c.N >= curveWarmup && (counts || r.HasOutcome) {
+		e.learnOutcome(own.key.Segment, &r, setting{c.Y / c.N, bySegment.usual, bySegment.delay})
+	}
+	c.learn(&r, counts)
+}
+
+// predict brings r within a curve's bounds. The curve has not learned from r yet, so its prediction is independent of r's coin.
+func (e *Estimator) predict(c *curve, r *Record) setting {
 	if c.Used = e.now; c.N == 0 {
 		c.Born = e.now
 	}
-	c.Answers.follow(e.now, record)
-	c.admit(&r)
-	c.tame(e.now, &r, e.missingIsZero)
-	counts := r.counts(e.missingIsZero)
-	// The prediction is made before the curve sees r, so it is independent of r's coin.
+	c.Answers.follow(e.now, r)
+	c.admit(r)
+	c.tame(e.now, r, e.missingIsZero)
 	intercept, slope := c.line()
 	usual := c.OutcomeSpan.usual()
 	predicted, delay := min(max(intercept+slope*r.Level, usual.Low), usual.High), float64(max(e.issued-r.Issued, 0))
-	if !counts {
+	if !r.counts(e.missingIsZero) {
 		// Here it stands for the prediction made at the assignment. A young curve was lower
 		// then, for want of the outcomes still on their way.
 		predicted *= max(1-delay/(e.now-c.Born+time.Second).Seconds(), 0)
 	}
-	observe := func(cell *running, r *Record) {
-		if !r.randomized() {
-			return
-		}
-		w := e.watch(cell, r)
-		if c.N >= curveWarmup && (counts || r.HasOutcome) {
-			if cell.history == nil {
-				cell.history, cell.hints = entry(e.cells, cell.key), entry(e.hints, cell.key)
-			}
-			w.tameHints(e.now, cell.hints, r)
-			forCurve := r.Outcome
-			if r.HasOutcome {
-				r.Outcome = w.tameOutcome(r, record.Outcome, predicted, usual)
-			}
-			cell.history.at(e.now, r.HasOutcome).observe(r, counts, predicted, delay)
-			e.learnUplift(cell.key, r, setting{predicted, usual, delay})
-			w.Cohorts.add(e.now, r, predicted, e.missingIsZero)
-			r.Outcome = forCurve
-		} else if c.N >= curveWarmup {
-			w.Cohorts.add(e.now, r, predicted, e.missingIsZero)
-		}
-	}
-	if r.Refused.Plan != "" {
-		if first, ok := r.refused(); ok {
-			observe(e.find(first.Cell()), &first)
-			own = e.find(r.Cell()) // The other cell may have taken its room.
-		}
-	}
-	observe(own, &r)
-	if c.N >= curveWarmup && (counts || r.HasOutcome) {
-		e.learnOutcome(own.key.Segment, &r, setting{c.Y / c.N, usual, delay})
-	}
-	if !r.Treated {
-		c.add(&r, indicator(counts))
-		if c.N > curveMemory {
-			c.scale(0.95)
-		}
-	}
+	return setting{predicted, usual, delay}
 }
 
 // watch notes a randomized record of a cell, whether or not it is evidence.
@@ -191,7 +194,7 @@ func (e *Estimator) Estimates() *ebbv1.Estimates {
 			estimate.Unproven = estimate.Unproven || estimate.HarmsServed || shortfall > 0 && estimate.Low <= shortfall
 			estimate.Premature = !v.loses && (estimate.Uplift < 0 && !v.settled || estimate.High < 0)
 			if !e.missingIsZero {
-				estimate.Bias = c.Answers.bias(readings[i].uneven || w.Gaps.beyond(runningUnevenSigmas))
+				estimate.Bias = w.Own.Answers.biasAmong(&e.segmentOf(cell).Answers, readings[i].uneven || w.Gaps.beyond(runningUnevenSigmas))
 				estimate.Suspect = w.Gaps.beyond(suspectSigmas)
 				if estimate.Bias == ebbv1.Bias_BIAS_UNEVEN {
 					sure := readings[i].despite(w.outcomes(c.OutcomeSpan.usual()), c.Y/c.N)
@@ -204,8 +207,10 @@ func (e *Estimator) Estimates() *ebbv1.Estimates {
 	return out
 }
 
-// curveOf returns a blank curve for a segment whose own has been dropped.
-func (e *Estimator) curveOf(cell Cell) *curve { return cmp.Or(e.curves[cell.Segment], &curve{}) }
+func (e *Estimator) curveOf(cell Cell) *curve { return e.watches[cell].curveAmong(e.segmentOf(cell)) }
+
+// segmentOf returns a blank curve for a segment whose own has been dropped.
+func (e *Estimator) segmentOf(cell Cell) *curve { return cmp.Or(e.curves[cell.Segment], &curve{}) }
 
 // estimate returns nil, which means the prior, rather than a number that is not finite.
 func estimate(cell Cell, r reading) *ebbv1.Estimate {

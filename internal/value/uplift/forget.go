@@ -9,7 +9,7 @@ import (
 
 const (
 	// MaxCells bounds how many combinations of segment, plan and version are followed at once. It is
-	// more than one set of terms can name: 257 segments by 16 plans.
+	// more than one service's terms can name, 257 segments by 16 plans, but all services share it.
 	MaxCells = 5120
 	// dropped is how many entries go at a time from a table that is full.
 	dropped    = MaxCells / 10
@@ -51,14 +51,38 @@ func (e *Estimator) replaced() func(Cell) time.Duration {
 	return func(c Cell) time.Duration { return plans[c.Plan] - versions[Cell{Plan: c.Plan, Version: c.Version}] }
 }
 
-// dropCells makes room. Versions that another has replaced go first, and then the longest idle.
+// dropCells makes room. Versions that another has replaced go first, and cells that show a loss last. Of the rest, each
+// plan keeps as many as any other, those that it used last, so that one service's many segments cost no other its evidence.
 func (e *Estimator) dropCells() {
-	replaced := e.replaced()
-	for _, c := range slices.SortedFunc(maps.Keys(e.watches), func(a, b Cell) int {
-		return cmp.Or(cmp.Compare(replaced(b), replaced(a)), cmp.Compare(e.used(a), e.used(b)), a.compare(b))
-	})[:dropped] {
-		e.forget(c)
+	type claim struct {
+		cell     Cell
+		replaced time.Duration
+		losing   float64
+		rank     int
 	}
+	var claims []claim
+	replaced, ranks := e.replaced(), map[string]int{}
+	for _, c := range slices.SortedFunc(maps.Keys(e.watches), func(a, b Cell) int { return cmp.Or(cmp.Compare(e.used(b), e.used(a)), b.compare(a)) }) {
+		ranks[c.Plan]++
+		claims = append(claims, claim{c, replaced(c), indicator(e.watches[c].Cohorts.losing()), ranks[c.Plan]})
+	}
+	slices.SortStableFunc(claims, func(a, b claim) int {
+		return cmp.Or(cmp.Compare(a.replaced, b.replaced), cmp.Compare(b.losing, a.losing), cmp.Compare(a.rank, b.rank))
+	})
+	for _, weak := range claims[len(claims)-dropped:] {
+		e.forget(weak.cell)
+	}
+}
+
+// losing reports whether the requests since some time show a loss, which may yet be proven.
+func (c *cohorts) losing() bool {
+	var since score
+	for i := range slices.Backward(c.List) {
+		if since.join(&c.List[i].Score); since.sigmas() < -z95 {
+			return true
+		}
+	}
+	return false
 }
 
 // dropCurves makes room, by forgetting the longest idle.

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/lanternfeed/ebb/internal/value/token"
+	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
 // Once a Tally has fullTally cells or segments, at a few kB each, further segments count as "".
@@ -103,10 +104,12 @@ func (t *Tally) Add(r *Record) error {
 }
 
 // Witness takes a record from just outside the period. It counts for nothing, but shows that its neighbors' notices were not lost.
-func (t *Tally) Witness(record *Record) error {
-	r := *record
-	r.witness = true
-	return t.Add(&r)
+func (t *Tally) Witness(r *Record) error { return t.Add(r.asWitness()) }
+
+func (r *Record) asWitness() *Record {
+	outside := *r
+	outside.witness = true
+	return &outside
 }
 
 // count takes a record into the estimates only if it is fair.
@@ -241,14 +244,14 @@ func (c *cellTally) uplift(baseline squares) *Interval {
 }
 
 // withheld says why a segment's outcomes allow no estimate, if they do not.
-func (t *Tally) withheld(s *segmentTally, uneven bool) string {
+func (t *Tally) withheld(s *segmentTally, bias ebbv1.Bias) string {
 	switch {
 	case s.answers.Outcomes == 0:
 		return noOutcomes
 	case t.missingIsZero:
 		return ""
 	}
-	return Cause(excuse(s.answers.bias(uneven), t.MissingAtRandom))
+	return Cause(excuse(bias, t.MissingAtRandom))
 }
 
 // PlanValue is what one plan did for one segment.
@@ -289,7 +292,7 @@ func (t *Tally) Plans() []PlanValue {
 			Segment: s.name, Plan: c.plan, Version: cell.Version, Replies: c.replies, Served: append([]ServedBy{}, c.served...),
 			Treated: uint64(c.arms[1].requests), Untreated: uint64(c.arms[0].requests),
 		}
-		if v.Withheld = t.withheld(s, c.turnout.uneven()); v.Withheld == "" {
+		if v.Withheld = t.withheld(s, c.answers().biasAmong(&s.answers, c.turnout.uneven())); v.Withheld == "" {
 			v.Uplift = c.uplift(s.baseline)
 		}
 		values = append(values, v)
@@ -307,7 +310,7 @@ func (t *Tally) Sticky() []StickyValue {
 		if v.Holdout == 0 {
 			continue
 		}
-		if v.Withheld = t.withheld(s, s.sticky.uneven()); v.Withheld == "" {
+		if v.Withheld = t.withheld(s, s.answers.bias(s.sticky.uneven())); v.Withheld == "" {
 			v.Difference = s.sticky.difference()
 		}
 		values = append(values, v)

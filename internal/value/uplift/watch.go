@@ -9,6 +9,7 @@ import (
 type watch struct {
 	Name    Cell // as last spelt
 	Used    time.Duration
+	Own     curve // Of the cell's records alone; see apart.go.
 	Hints   span
 	Gaps    gaps
 	Retrial retrial
