@@ -13,7 +13,7 @@ import time
 from pathlib import Path
 
 import pytest
-from conftest import PATIENCE
+from conftest import PATIENCE, PATIENT
 
 from ebb import Outcomes, outcomes
 from ebb.outcomes import _folder, _sender
@@ -109,6 +109,19 @@ def test_foreign_tokens_hold_up_no_others(ledger):
     acknowledged = recorder.acknowledged
     ledger.foreign.clear()
     assert recorder.close() and acknowledged == 1
+
+
+def test_outcomes_that_the_ledger_never_takes_make_room_for_new_ones(ledger, monkeypatch):
+    monkeypatch.setattr(_sender, "MOST_WAITING", 3 * outcomes.BATCH)
+    ledger.foreign.update(foreign := [f"foreign{i}" for i in range(3 * outcomes.BATCH)])
+    recorder = Outcomes(ledger.url)
+    for token in foreign:
+        recorder.record(token, 1)
+    until(lambda: foreign[-1] in ledger.tokens)
+    recorder.record("own", 1)
+    until(lambda: recorder.acknowledged)
+    ledger.foreign.clear()
+    assert not recorder.close() and recorder.dropped == 1
 
 
 def test_a_backlog_waits_for_its_time_for_new_outcomes_or_for_close(ledger, monkeypatch):
@@ -214,10 +227,6 @@ def record_and_end(url, ending):
     subprocess.run([sys.executable, "-c", PATIENT + start + ending, url], env=os.environ | {"EBB_CLUSTER": "old"})
 
 
-# A test's machine may be as slow as a disk that hangs.
-PATIENT = f"from ebb.outcomes import _spool; _spool._USUAL_WAIT = _spool._LONGEST_WAIT = {PATIENCE}; "
-
-
 @pytest.mark.parametrize("ending", ["pass", "os._exit(0)", "os.kill(os.getpid(), 15)", "os.kill(os.getpid(), 9)"])
 def test_what_a_process_leaves_is_sent_by_one_with_another_address_that_records_nothing(agent, ledger, spool, ending):
     record_and_end("http://" + agent.address, ending)
@@ -291,6 +300,14 @@ def test_a_bad_disk_holds_up_neither_record_nor_sending_and_is_used_again(ledger
     ledger.foreign.clear()
     assert recorder.close()
     await_empty(spool)
+
+
+def test_a_slow_disk_soon_holds_up_no_record(ledger, monkeypatch):
+    monkeypatch.setattr(_folder.File, "append", lambda *_: time.sleep(0.03))
+    recorder, began = Outcomes(ledger.url), time.monotonic()
+    for token in range(1000):
+        recorder.record(str(token), 1)
+    assert time.monotonic() - began < PATIENCE / 2 and recorder.close()
 
 
 def test_the_spool_does_not_grow_with_what_the_ledger_has_answered(ledger):

@@ -20,6 +20,8 @@ type estimators struct {
 	strays        strays
 	named         []*followed
 	byPlan        map[string][]*followed
+	// shelved are no longer followed, the latest first. A configuration may have dropped them by mistake, or be about to be replaced.
+	shelved []*followed
 }
 
 func newEstimators() estimators {
@@ -78,8 +80,8 @@ func (e *estimators) encode() ([]byte, error) {
 	if e.strays.At != 0 {
 		err = errors.Join(err, appendPart(saved, strayMark, &e.strays))
 	}
-	if len(e.named) > 0 {
-		err = errors.Join(err, appendPart(saved, namedMark, &e.named))
+	if named := slices.Concat(e.named, e.shelved); len(named) > 0 {
+		err = errors.Join(err, appendPart(saved, namedMark, &named))
 	}
 	return saved.Bytes(), err
 }
@@ -112,7 +114,8 @@ func (e *estimators) decode(data []byte) error {
 	if err := errors.Join(err1, err2); err != nil {
 		return err
 	} else if named != nil {
-		e.follow(named)
+		e.named, e.shelved = nil, named
+		e.follow(slices.DeleteFunc(slices.Clone(named), isShelved))
 	}
 	if len(data) < 8 || be.Uint64(data) > uint64(len(data)-8) {
 		return errShortEstimators

@@ -118,14 +118,23 @@ func mayBeBackup(r *ebbv1.ScanRequest) bool {
 	return r.KeptTallies || !r.Merged && r.Since == 0 && r.Until == 0
 }
 
-func (s *scanner) sendEnd() error {
-	saved, err := s.store.estimators.encode()
+func (s *scanner) sendEnd() (err error) {
 	var tallyPieces uint64
-	if err == nil && mayBeBackup(s.request) {
-		tallyPieces, err = sendKept(s.db, s.send)
+	if mayBeBackup(s.request) {
+		if tallyPieces, err = sendKept(s.db, s.send); err != nil {
+			return err
+		}
 	}
-	if err != nil {
-		return err
+	return s.sendEstimators(tallyPieces)
+}
+
+// sendEstimators ends the scan. A store that has lost its estimators sends none.
+func (s *scanner) sendEstimators(tallyPieces uint64) (err error) {
+	var saved []byte
+	if s.store.estimators.zero != nil {
+		if saved, err = s.store.estimators.encode(); err != nil {
+			return err
+		}
 	}
 	for offset := 0; offset < len(saved); offset += pieceBytes {
 		piece := &ebbv1.EstimatorsPiece{Offset: uint64(offset), Data: saved[offset:min(offset+pieceBytes, len(saved))]}

@@ -1,15 +1,18 @@
 """One request's part in the protocol. The agent decides; this only keeps its latest word, and the time."""
 
 import contextvars
+import logging
 import struct
 import time
 from collections.abc import Callable, Mapping
 from typing import Generic, NamedTuple, TypeVar
 
 from . import _wire
-from ._plan import Run, Scope, baseline_stores, current
-from ._session import Session, log
+from ._plan import Run, Scope, current
+from ._read import BaselineReads, baseline_reads
+from ._session import Session
 from ._types import Explanation, PlanError, Request, Result
+from .outcomes._guest import log
 
 T = TypeVar("T")  # a result
 P = TypeVar("P")  # a plan's function
@@ -33,9 +36,12 @@ _UNHEARD = _Word(0, "no_agent")
 
 
 class Race(Generic[T, P]):
-    """Baseline runs inside `with race:`. Then wait while `time_left()` is positive, and call `finish`."""
+    """Call `begin`, and run baseline inside `with race:`. Then wait while `time_left()` is positive, and call `finish`.
 
-    def __init__(self, session: Session | None, request: Request, plans: Mapping[str, P]) -> None:
+    Call `abandon` in any case, since a signal's handler may raise at any point.
+    """
+
+    def __init__(self, request: Request, plans: Mapping[str, P]) -> None:
         now = time.monotonic()
         self._session: Session | None = None
         self._request, self._plans = request, plans
@@ -43,20 +49,23 @@ class Race(Generic[T, P]):
         self._run: Run | None = None
         self._values: dict[Run, T] = {}
         self._error: BaseException | None = None
-        self._stores: set[str] = set()
+        self._reads = BaselineReads()
         self._over = self._told_done = False
         self._start = self._baseline_done = now
         self.wake: Callable[[], object] | None = None
+
+    def begin(self, session: Session | None) -> None:
         if current.get() is not None:  # Its time would pass for a real request's.
             self._word = _Word(0, "excluded")
         elif session is not None:
-            self._begin(session, now)
+            self._begin(session, self._start)
 
     def _begin(self, session: Session, now: float) -> None:
         self._id = session.next_id()
         try:
             start = now if self._request.start is None else self._request.start
             self._endpoint = _wire.name_of(self._request.endpoint)
+            self._plans = dict(self._plans)  # The caller may fill its own again for another request.
             frame = _wire.begin(self._id, self._request, now - start, self._plans)
         except (TypeError, ValueError, AttributeError, OverflowError, struct.error) as error:
             self._word, self._error = _Word(0, "excluded"), error
@@ -104,16 +113,16 @@ class Race(Generic[T, P]):
         try:
             run.check()
             self._context.run(self.launch, scope, self._plans[name], lambda value: self._values.update({run: value}))
-        except Exception as error:  # such as a limit on threads
+        except (PlanError, LookupError, RuntimeError, MemoryError) as error:  # such as a limit on threads
             scope.returned(error)
 
     def __enter__(self) -> None:
-        self._outer = baseline_stores.set(self._stores)
+        self._outer = baseline_reads.set(self._reads)
 
     def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
         self._baseline_done = time.monotonic()
         if kind is not GeneratorExit:  # A coroutine that is collected has left its context.
-            baseline_stores.reset(self._outer)
+            baseline_reads.reset(self._outer)
         if kind is not None:
             self._end(_wire.BASELINE_FAILED, 0)
 
@@ -162,16 +171,16 @@ class Race(Generic[T, P]):
         return time.monotonic() - self._baseline_done if self.wake else 0.0
 
     def abandon(self) -> None:
-        """Ends a request whose hold was interrupted. It does nothing after `finish`."""
-        if not self._over:
+        """Ends a request that was interrupted. It does nothing after `finish`."""
+        if self._session and self._id in self._session.listeners:
             self._end(_wire.SERVED_BASELINE, 0)
 
     def _end(self, served: int, token_number: int) -> None:
         self._over, session = True, self._session
         if session is None:
             return
-        took = self._baseline_done - self._start
-        session.unsent.append(_wire.end(self._id, served, token_number, took, self._held(), self._stores.copy()))
+        took, quickest, trips = self._baseline_done - self._start, self._reads.quickest.copy(), self._reads.trips
+        session.unsent.append(_wire.end(self._id, served, token_number, took, self._held(), quickest, trips))
         session.listeners.pop(self._id, None)
         if self._word.cutoff:  # Extra work goes on until the agent hears.
             session.flush()
@@ -189,4 +198,4 @@ _complaints: set[type[BaseException]] = set()
 def _complain(error: BaseException) -> None:
     if type(error) not in _complaints:
         _complaints.add(type(error))
-        log.error("ebb: a Request has a bad field, so it gets baseline: %s", error)
+        log(logging.ERROR, "ebb: a Request has a bad field, so it gets baseline: %s", error)

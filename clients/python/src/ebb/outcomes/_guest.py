@@ -25,14 +25,11 @@ class PerProcess(Generic[T]):
         self._made: dict[int, T] = {}
 
     def get(self) -> T:
-        if (own := self.peek()) is None:
+        if (own := self._made.get(os.getpid())) is None:
             own = self._made.setdefault(os.getpid(), self._make())
             for ancestor in self._made.keys() - {os.getpid()}:  # A descendant could get its id.
                 self._made.pop(ancestor, None)
         return own
-
-    def peek(self) -> T | None:
-        return self._made.get(os.getpid())
 
 
 def start(name: str, code: Callable[[], object]) -> bool:
@@ -61,13 +58,16 @@ def log(level: int, message: str, *values: object) -> None:
         lock.acquire(timeout=0.1)  # A log that hangs must not hold up a fork, or another thread, for long.
         _logger.log(level, message, *values, stacklevel=2)
     finally:
-        _let_go()
+        let_go(lock)
 
 
-def _let_go() -> None:
-    with contextlib.suppress(RuntimeError):  # It was not had in time.
-        _logging.get().release()
+def let_go(lock: threading.RLock) -> None:
+    """Releases a lock if this thread has it. Since Python 3.14, a handler that raises can leave `with lock` held."""
+    with contextlib.suppress(RuntimeError):
+        lock.release()
 
 
 if hasattr(os, "register_at_fork"):
-    os.register_at_fork(before=lambda: _logging.get().acquire(timeout=1), after_in_parent=_let_go)
+    os.register_at_fork(
+        before=lambda: _logging.get().acquire(timeout=1), after_in_parent=lambda: let_go(_logging.get())
+    )

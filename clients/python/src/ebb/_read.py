@@ -1,0 +1,84 @@
+"""One read of a store, for threads and for asyncio."""
+
+import contextlib
+import time
+from collections.abc import Callable, Iterator
+from contextvars import ContextVar
+
+from ._hand import in_hand
+from ._plan import Scope, Turn, current
+from ._types import PlanEnded, PlanError
+
+
+class BaselineReads:
+    """How one baseline has read stores. Plans' reads are held to that."""
+
+    def __init__(self) -> None:
+        self.quickest: dict[str, int] = {}  # the nanoseconds of each store's quickest good read, or 0
+        self.trips = 0  # the reads that began while no other was open
+        self.open = 0
+
+
+baseline_reads: ContextVar[BaselineReads | None] = ContextVar("ebb_reads", default=None)
+
+
+@contextlib.contextmanager
+def for_baseline(store: str) -> Iterator[None]:
+    reads, began = baseline_reads.get() or BaselineReads(), time.monotonic_ns()
+    reads.quickest.setdefault(store, 0)
+    reads.trips += not reads.open
+    reads.open += 1
+    try:
+        yield
+    finally:
+        reads.open -= 1
+    took = time.monotonic_ns() - began
+    reads.quickest[store] = min(reads.quickest[store] or took, took)
+
+
+class Read(contextlib.ExitStack):
+    """Enter it, wait for the exchange of the turn that `ask` gives, if any, and call `begin`.
+
+    Work that baseline may share gets no error of Ebb's, and waits only until baseline joins it.
+    If it reads with no turn, its plan fails instead.
+    """
+
+    def __init__(self, scope: Scope, store: str, wake: Callable[[], object]) -> None:
+        super().__init__()
+        self._scope, self._store, self._wake = scope, store, wake
+        self._hand = in_hand.get(scope.hand)
+        self._turn: Turn | None = None
+
+    def ask(self) -> Turn | None:
+        run, hand = self._scope.run, self._hand
+        if hand.baseline_waits():
+            return None
+        try:
+            self._turn = self.enter_context(self._scope.turn(self._store, self._wake))
+        except PlanEnded:
+            if not self._scope.may_serve_baseline():
+                raise
+        run.on_join.add(self._wake_for_baseline)
+        self.callback(run.on_join.discard, self._wake_for_baseline)
+        return self._turn
+
+    def _wake_for_baseline(self) -> None:
+        if self._hand.baseline_waits():
+            self._wake()
+
+    def begin(self) -> None:
+        if self._turn and not self._hand.may_be_shared():
+            self._turn.take()
+            return
+        try:
+            if self._turn:
+                self._turn.take()
+        except PlanError as cause:
+            error = PlanError(f"ebb: a read that baseline may share had no turn, and was made without one: {cause}")
+            self.__exit__(PlanError, error, None)
+        outside = current.set(None)
+
+        @self.callback
+        def return_to_the_plan() -> None:
+            with contextlib.suppress(ValueError):  # A coroutine that is collected has left its context.
+                current.reset(outside)
