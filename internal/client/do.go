@@ -57,6 +57,7 @@ func Do[T any](ctx context.Context, c *Client, in choose.Input, arrived time.Tim
 	var extra *race[T]
 	if d.Plan != nil || d.Book != nil {
 		extra = startRace(ctx, c, &in, &d, start, plans)
+		extra.spare = seat.Spare
 		defer extra.end()
 	}
 
@@ -136,7 +137,7 @@ func (c *Client) vet(d *choose.Decision) {
 	if c.Off() {
 		d.Plan, d.Book, d.Reason = nil, nil, choose.Off
 	} else if c.script.Stub == nil {
-		place.Vet(d, c.route.current.Load())
+		place.Vet(mono.Quick(), d, c.route.current.Load())
 	}
 }
 
