@@ -74,7 +74,7 @@ func (s *score) gaps() *gaps {
 	return &gaps{Assigned: s.Assigned, Answered: tilt{s.Effect[1], (s.Shown.N + s.Expected.N) / 2}, Heaviest: s.heaviest()}
 }
 
-// heaviest is about the largest z. It is one, unless requests are sampled.
+// heaviest is about the largest z. It grows with sampling, and with the weight of a control.
 func (s *score) heaviest() float64 { return 2 * s.Assigned.Variance / s.Weight }
 
 func (s *score) mean() float64 { return s.Expected.Y / s.Expected.N }
@@ -89,8 +89,9 @@ func (s *score) sway(lacking extremes, luck float64) extremes {
 // uneven reports whether the arms have differed since some time. A long even past does not hide that.
 func (c *cohorts) uneven() bool {
 	var since score
-	for i := range slices.Backward(c.List) {
-		if since.join(&c.List[i].Score); since.gaps().beyond(windowUnevenSigmas) {
+	for _, own := range slices.Backward(c.List) {
+		own.weighByPrecision()
+		if since.join(&own.Score); since.gaps().beyond(windowUnevenSigmas) {
 			return true
 		}
 	}
