@@ -2685,7 +2685,9 @@ type SavedPlan struct {
 	// The parts of the totals above that came from other clusters.
 	Imported []*PlanCost `protobuf:"bytes,30,rep,name=imported,proto3" json:"imported,omitempty"`
 	// Present if the plan has given up growth that it has yet to regain.
-	Retreat       *SavedRetreat `protobuf:"bytes,31,opt,name=retreat,proto3" json:"retreat,omitempty"`
+	Retreat *SavedRetreat `protobuf:"bytes,31,opt,name=retreat,proto3" json:"retreat,omitempty"`
+	// The parts of cost that follow a change of cost_per_hour.
+	PoolCosts     []*SavedPoolCost `protobuf:"bytes,40,rep,name=pool_costs,json=poolCosts,proto3" json:"pool_costs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2804,6 +2806,74 @@ func (x *SavedPlan) GetRetreat() *SavedRetreat {
 	return nil
 }
 
+func (x *SavedPlan) GetPoolCosts() []*SavedPoolCost {
+	if x != nil {
+		return x.PoolCosts
+	}
+	return nil
+}
+
+// SavedPoolCost is what a plan has used of a pool, and the price that its cost counts that at.
+type SavedPoolCost struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Pool          string                 `protobuf:"bytes,1,opt,name=pool,proto3" json:"pool,omitempty"`
+	CpuHours      float64                `protobuf:"fixed64,2,opt,name=cpu_hours,json=cpuHours,proto3" json:"cpu_hours,omitempty"`
+	CostPerHour   float64                `protobuf:"fixed64,3,opt,name=cost_per_hour,json=costPerHour,proto3" json:"cost_per_hour,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SavedPoolCost) Reset() {
+	*x = SavedPoolCost{}
+	mi := &file_ebb_v1_status_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SavedPoolCost) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SavedPoolCost) ProtoMessage() {}
+
+func (x *SavedPoolCost) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_status_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SavedPoolCost.ProtoReflect.Descriptor instead.
+func (*SavedPoolCost) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *SavedPoolCost) GetPool() string {
+	if x != nil {
+		return x.Pool
+	}
+	return ""
+}
+
+func (x *SavedPoolCost) GetCpuHours() float64 {
+	if x != nil {
+		return x.CpuHours
+	}
+	return 0
+}
+
+func (x *SavedPoolCost) GetCostPerHour() float64 {
+	if x != nil {
+		return x.CostPerHour
+	}
+	return 0
+}
+
 // SavedRetreat is in attempts a second.
 type SavedRetreat struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -2819,7 +2889,7 @@ type SavedRetreat struct {
 
 func (x *SavedRetreat) Reset() {
 	*x = SavedRetreat{}
-	mi := &file_ebb_v1_status_proto_msgTypes[29]
+	mi := &file_ebb_v1_status_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2831,7 +2901,7 @@ func (x *SavedRetreat) String() string {
 func (*SavedRetreat) ProtoMessage() {}
 
 func (x *SavedRetreat) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[29]
+	mi := &file_ebb_v1_status_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2844,7 +2914,7 @@ func (x *SavedRetreat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedRetreat.ProtoReflect.Descriptor instead.
 func (*SavedRetreat) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{29}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SavedRetreat) GetAllowed() float64 {
@@ -2892,7 +2962,7 @@ type PlanCost struct {
 
 func (x *PlanCost) Reset() {
 	*x = PlanCost{}
-	mi := &file_ebb_v1_status_proto_msgTypes[30]
+	mi := &file_ebb_v1_status_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2904,7 +2974,7 @@ func (x *PlanCost) String() string {
 func (*PlanCost) ProtoMessage() {}
 
 func (x *PlanCost) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[30]
+	mi := &file_ebb_v1_status_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2917,7 +2987,7 @@ func (x *PlanCost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanCost.ProtoReflect.Descriptor instead.
 func (*PlanCost) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{30}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *PlanCost) GetName() string {
@@ -2986,7 +3056,7 @@ type SavedWithdrawal struct {
 
 func (x *SavedWithdrawal) Reset() {
 	*x = SavedWithdrawal{}
-	mi := &file_ebb_v1_status_proto_msgTypes[31]
+	mi := &file_ebb_v1_status_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2998,7 +3068,7 @@ func (x *SavedWithdrawal) String() string {
 func (*SavedWithdrawal) ProtoMessage() {}
 
 func (x *SavedWithdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[31]
+	mi := &file_ebb_v1_status_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3011,7 +3081,7 @@ func (x *SavedWithdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedWithdrawal.ProtoReflect.Descriptor instead.
 func (*SavedWithdrawal) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{31}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SavedWithdrawal) GetSegment() string {
@@ -3069,7 +3139,7 @@ type BrokenGuardrail struct {
 
 func (x *BrokenGuardrail) Reset() {
 	*x = BrokenGuardrail{}
-	mi := &file_ebb_v1_status_proto_msgTypes[32]
+	mi := &file_ebb_v1_status_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3081,7 +3151,7 @@ func (x *BrokenGuardrail) String() string {
 func (*BrokenGuardrail) ProtoMessage() {}
 
 func (x *BrokenGuardrail) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[32]
+	mi := &file_ebb_v1_status_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3094,7 +3164,7 @@ func (x *BrokenGuardrail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BrokenGuardrail.ProtoReflect.Descriptor instead.
 func (*BrokenGuardrail) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{32}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *BrokenGuardrail) GetOutcome() string {
@@ -3376,7 +3446,7 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\x06age_ms\x18\x03 \x01(\x03R\x05ageMs\x12\x15\n" +
 	"\x06p50_us\x18\x04 \x01(\x03R\x05p50Us\x12\x17\n" +
 	"\abody_us\x18\x05 \x01(\x03R\x06bodyUs\x12\x18\n" +
-	"\aunknown\x18\x06 \x01(\x01R\aunknownJ\x04\b\a\x10\b\"\xff\x03\n" +
+	"\aunknown\x18\x06 \x01(\x01R\aunknownJ\x04\b\a\x10\b\"\xb5\x04\n" +
 	"\tSavedPlan\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12\x1f\n" +
@@ -3391,10 +3461,16 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"testedRuns\x12\x14\n" +
 	"\x05bound\x18\x13 \x01(\x01R\x05bound\x12,\n" +
 	"\bimported\x18\x1e \x03(\v2\x10.ebb.v1.PlanCostR\bimported\x12.\n" +
-	"\aretreat\x18\x1f \x01(\v2\x14.ebb.v1.SavedRetreatR\aretreatB\x13\n" +
+	"\aretreat\x18\x1f \x01(\v2\x14.ebb.v1.SavedRetreatR\aretreat\x124\n" +
+	"\n" +
+	"pool_costs\x18( \x03(\v2\x15.ebb.v1.SavedPoolCostR\tpoolCostsB\x13\n" +
 	"\x11_enhanced_repliesB\x14\n" +
 	"\x12_harmless_attemptsB\x10\n" +
-	"\x0e_harmless_runsJ\x04\b\x12\x10\x13\"r\n" +
+	"\x0e_harmless_runsJ\x04\b\x12\x10\x13\"d\n" +
+	"\rSavedPoolCost\x12\x12\n" +
+	"\x04pool\x18\x01 \x01(\tR\x04pool\x12\x1b\n" +
+	"\tcpu_hours\x18\x02 \x01(\x01R\bcpuHours\x12\"\n" +
+	"\rcost_per_hour\x18\x03 \x01(\x01R\vcostPerHour\"r\n" +
 	"\fSavedRetreat\x12\x18\n" +
 	"\aallowed\x18\x01 \x01(\x01R\aallowed\x12\x18\n" +
 	"\asettled\x18\x02 \x01(\x01R\asettled\x12\x18\n" +
@@ -3445,7 +3521,7 @@ func file_ebb_v1_status_proto_rawDescGZIP() []byte {
 }
 
 var file_ebb_v1_status_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ebb_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_ebb_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_ebb_v1_status_proto_goTypes = []any{
 	(HarmTest)(0),           // 0: ebb.v1.HarmTest
 	(*PolicyStatus)(nil),    // 1: ebb.v1.PolicyStatus
@@ -3477,17 +3553,18 @@ var file_ebb_v1_status_proto_goTypes = []any{
 	(*SavedSignal)(nil),     // 27: ebb.v1.SavedSignal
 	(*SavedTail)(nil),       // 28: ebb.v1.SavedTail
 	(*SavedPlan)(nil),       // 29: ebb.v1.SavedPlan
-	(*SavedRetreat)(nil),    // 30: ebb.v1.SavedRetreat
-	(*PlanCost)(nil),        // 31: ebb.v1.PlanCost
-	(*SavedWithdrawal)(nil), // 32: ebb.v1.SavedWithdrawal
-	(*BrokenGuardrail)(nil), // 33: ebb.v1.BrokenGuardrail
-	nil,                     // 34: ebb.v1.PolicyStatus.ReasonsEntry
-	(*CutStatus)(nil),       // 35: ebb.v1.CutStatus
-	(PlanMode)(0),           // 36: ebb.v1.PlanMode
-	(*ValueTerms)(nil),      // 37: ebb.v1.ValueTerms
-	(*Terms)(nil),           // 38: ebb.v1.Terms
-	(*FeatureTerms)(nil),    // 39: ebb.v1.FeatureTerms
-	(*CellCutoff)(nil),      // 40: ebb.v1.CellCutoff
+	(*SavedPoolCost)(nil),   // 30: ebb.v1.SavedPoolCost
+	(*SavedRetreat)(nil),    // 31: ebb.v1.SavedRetreat
+	(*PlanCost)(nil),        // 32: ebb.v1.PlanCost
+	(*SavedWithdrawal)(nil), // 33: ebb.v1.SavedWithdrawal
+	(*BrokenGuardrail)(nil), // 34: ebb.v1.BrokenGuardrail
+	nil,                     // 35: ebb.v1.PolicyStatus.ReasonsEntry
+	(*CutStatus)(nil),       // 36: ebb.v1.CutStatus
+	(PlanMode)(0),           // 37: ebb.v1.PlanMode
+	(*ValueTerms)(nil),      // 38: ebb.v1.ValueTerms
+	(*Terms)(nil),           // 39: ebb.v1.Terms
+	(*FeatureTerms)(nil),    // 40: ebb.v1.FeatureTerms
+	(*CellCutoff)(nil),      // 41: ebb.v1.CellCutoff
 }
 var file_ebb_v1_status_proto_depIdxs = []int32{
 	2,  // 0: ebb.v1.PolicyStatus.endpoints:type_name -> ebb.v1.EndpointStatus
@@ -3496,32 +3573,32 @@ var file_ebb_v1_status_proto_depIdxs = []int32{
 	7,  // 3: ebb.v1.PolicyStatus.advice:type_name -> ebb.v1.Advice
 	5,  // 4: ebb.v1.PolicyStatus.caps:type_name -> ebb.v1.CapStatus
 	10, // 5: ebb.v1.PolicyStatus.plans:type_name -> ebb.v1.PlanStatus
-	34, // 6: ebb.v1.PolicyStatus.reasons:type_name -> ebb.v1.PolicyStatus.ReasonsEntry
-	35, // 7: ebb.v1.PolicyStatus.cuts:type_name -> ebb.v1.CutStatus
+	35, // 6: ebb.v1.PolicyStatus.reasons:type_name -> ebb.v1.PolicyStatus.ReasonsEntry
+	36, // 7: ebb.v1.PolicyStatus.cuts:type_name -> ebb.v1.CutStatus
 	4,  // 8: ebb.v1.PolicyStatus.stores:type_name -> ebb.v1.StoreStatus
 	8,  // 9: ebb.v1.Advice.curve:type_name -> ebb.v1.ValuePoint
 	7,  // 10: ebb.v1.AdviceList.advice:type_name -> ebb.v1.Advice
-	36, // 11: ebb.v1.PlanStatus.mode:type_name -> ebb.v1.PlanMode
+	37, // 11: ebb.v1.PlanStatus.mode:type_name -> ebb.v1.PlanMode
 	12, // 12: ebb.v1.PlanStatus.stages:type_name -> ebb.v1.StageStatus
 	13, // 13: ebb.v1.PlanStatus.segments:type_name -> ebb.v1.SegmentStatus
 	11, // 14: ebb.v1.PlanStatus.troubles:type_name -> ebb.v1.TroubleStatus
-	37, // 15: ebb.v1.SegmentStatus.value:type_name -> ebb.v1.ValueTerms
+	38, // 15: ebb.v1.SegmentStatus.value:type_name -> ebb.v1.ValueTerms
 	16, // 16: ebb.v1.Explanation.constraints:type_name -> ebb.v1.Constraint
 	15, // 17: ebb.v1.Explanation.zones:type_name -> ebb.v1.ZoneExplanation
 	16, // 18: ebb.v1.ZoneExplanation.constraint:type_name -> ebb.v1.Constraint
-	38, // 19: ebb.v1.PolicyState.terms:type_name -> ebb.v1.Terms
+	39, // 19: ebb.v1.PolicyState.terms:type_name -> ebb.v1.Terms
 	21, // 20: ebb.v1.PolicyState.pools:type_name -> ebb.v1.SavedPool
 	28, // 21: ebb.v1.PolicyState.tails:type_name -> ebb.v1.SavedTail
 	29, // 22: ebb.v1.PolicyState.plans:type_name -> ebb.v1.SavedPlan
-	32, // 23: ebb.v1.PolicyState.withdrawals:type_name -> ebb.v1.SavedWithdrawal
+	33, // 23: ebb.v1.PolicyState.withdrawals:type_name -> ebb.v1.SavedWithdrawal
 	22, // 24: ebb.v1.PolicyState.governor:type_name -> ebb.v1.SavedScope
 	20, // 25: ebb.v1.PolicyState.horizon:type_name -> ebb.v1.GrantVersion
 	19, // 26: ebb.v1.PolicyState.services:type_name -> ebb.v1.SavedService
 	29, // 27: ebb.v1.Belongings.plans:type_name -> ebb.v1.SavedPlan
-	32, // 28: ebb.v1.Belongings.withdrawals:type_name -> ebb.v1.SavedWithdrawal
+	33, // 28: ebb.v1.Belongings.withdrawals:type_name -> ebb.v1.SavedWithdrawal
 	22, // 29: ebb.v1.Belongings.governor:type_name -> ebb.v1.SavedScope
 	21, // 30: ebb.v1.Belongings.pools:type_name -> ebb.v1.SavedPool
-	39, // 31: ebb.v1.Belongings.features:type_name -> ebb.v1.FeatureTerms
+	40, // 31: ebb.v1.Belongings.features:type_name -> ebb.v1.FeatureTerms
 	17, // 32: ebb.v1.SavedService.state:type_name -> ebb.v1.PolicyState
 	0,  // 33: ebb.v1.SavedPool.cut_by:type_name -> ebb.v1.HarmTest
 	26, // 34: ebb.v1.SavedScope.cuts:type_name -> ebb.v1.SavedCut
@@ -3529,15 +3606,16 @@ var file_ebb_v1_status_proto_depIdxs = []int32{
 	23, // 36: ebb.v1.SavedScope.verdicts:type_name -> ebb.v1.SavedVerdict
 	24, // 37: ebb.v1.SavedVerdict.doses:type_name -> ebb.v1.SavedDose
 	22, // 38: ebb.v1.SavedCell.scope:type_name -> ebb.v1.SavedScope
-	40, // 39: ebb.v1.SavedCell.cutoffs:type_name -> ebb.v1.CellCutoff
-	31, // 40: ebb.v1.SavedPlan.imported:type_name -> ebb.v1.PlanCost
-	30, // 41: ebb.v1.SavedPlan.retreat:type_name -> ebb.v1.SavedRetreat
-	33, // 42: ebb.v1.SavedWithdrawal.guardrails:type_name -> ebb.v1.BrokenGuardrail
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	41, // 39: ebb.v1.SavedCell.cutoffs:type_name -> ebb.v1.CellCutoff
+	32, // 40: ebb.v1.SavedPlan.imported:type_name -> ebb.v1.PlanCost
+	31, // 41: ebb.v1.SavedPlan.retreat:type_name -> ebb.v1.SavedRetreat
+	30, // 42: ebb.v1.SavedPlan.pool_costs:type_name -> ebb.v1.SavedPoolCost
+	34, // 43: ebb.v1.SavedWithdrawal.guardrails:type_name -> ebb.v1.BrokenGuardrail
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_status_proto_init() }
@@ -3549,14 +3627,14 @@ func file_ebb_v1_status_proto_init() {
 	file_ebb_v1_terms_proto_init()
 	file_ebb_v1_status_proto_msgTypes[9].OneofWrappers = []any{}
 	file_ebb_v1_status_proto_msgTypes[28].OneofWrappers = []any{}
-	file_ebb_v1_status_proto_msgTypes[30].OneofWrappers = []any{}
+	file_ebb_v1_status_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ebb_v1_status_proto_rawDesc), len(file_ebb_v1_status_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
