@@ -18,6 +18,7 @@ type account struct {
 	name, version string
 	total         spending
 	money         float64
+	poolCosts     []poolCost
 	replies       uint64
 	// uncounted says that the cost began before replies were counted.
 	uncounted bool
@@ -45,7 +46,7 @@ type accounts []*account
 func restoreAccounts(saved []*pb.SavedPlan) (all accounts) {
 	for _, s := range saved {
 		all = append(all, &account{
-			name: s.Name, version: s.Version, total: spending{s.CpuSeconds, s.DeliveredSeconds}, money: s.Cost,
+			name: s.Name, version: s.Version, total: spending{s.CpuSeconds, s.DeliveredSeconds}, money: s.Cost, poolCosts: restorePoolCosts(s.PoolCosts),
 			replies: s.GetEnhancedReplies(), uncounted: s.EnhancedReplies == nil && s.DeliveredSeconds > 0,
 			imported: s.Imported, allowance: restoreAllowance(s), tested: s.TestedRuns,
 		})
@@ -57,7 +58,7 @@ func (all accounts) save() (saved []*pb.SavedPlan) {
 	for _, a := range all {
 		attempts, runs := a.allowance.Shown()
 		saved = append(saved, &pb.SavedPlan{
-			Name: a.name, Version: a.version, CpuSeconds: a.total.used, DeliveredSeconds: a.total.delivered, Cost: a.money,
+			Name: a.name, Version: a.version, CpuSeconds: a.total.used, DeliveredSeconds: a.total.delivered, Cost: a.money, PoolCosts: a.savePoolCosts(),
 			EnhancedReplies: a.enhancedReplies(), Imported: a.imported, HarmlessAttempts: &attempts, HarmlessRuns: &runs, TestedRuns: a.tested,
 			Retreat: a.allowance.Retreat(),
 		})

@@ -162,6 +162,7 @@ func (b *Brain) SetConfig(now mono.Time, cfg *config.Config) {
 	for _, p := range b.plans {
 		p.account = b.accounts.open(p.Plan)
 		p.Name = p.name
+		p.reprice(cfg.Pools)
 	}
 	b.Gates(now, b.gates)
 	b.command(now, true)

@@ -53,7 +53,7 @@ func (b *Brain) spend(p *plan, elapsed time.Duration, r *pb.Report, apart float6
 		for _, w := range pool.Gates.GetStages() {
 			if w.Plan == p.Name {
 				finished, finishedOnCores, spent.lost = finished+w.Seconds, finishedOnCores+share*w.Seconds, spent.lost+share*w.LostSeconds
-				p.money += share * (w.Seconds + w.LostSeconds) / 3600 * on.CostPerHour
+				p.charge(on, share*(w.Seconds+w.LostSeconds)/3600)
 			}
 		}
 	}

@@ -1,0 +1,24 @@
+package policy
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestAPriceThatIsSetOrCorrectedLaterAppliesToAllHours(t *testing.T) {
+	t.Parallel()
+	priced := func(price float64) string {
+		return strings.Replace(twoLevers, "cost_per_hour: 2", fmt.Sprint("cost_per_hour: ", price), 1)
+	}
+	w := newWorld(t, priced(0))
+	for _, price := range []float64{1000, 10} {
+		w.run(4 * time.Second)
+		w.brain.accounts = restoreAccounts(w.brain.accounts.save())
+		w.brain.SetConfig(w.now, w.parse(priced(price)))
+		w.run(time.Second)
+		big := w.brain.Status(w.now).Plans[0]
+		w.within("the cost of a CPU-hour", big.Cost/big.CpuHours, 0.999*price, 1.001*price)
+	}
+}
