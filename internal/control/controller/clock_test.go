@@ -28,6 +28,17 @@ func TestTokensFollowNoStepBackPastAPrune(t *testing.T) {
 	}
 }
 
+func TestTokensAreDatedAfterAPruneThoughTheClockBeganBehindIt(t *testing.T) {
+	pruned := time.Date(2027, 1, 31, 0, 0, 0, 0, time.UTC)
+	slow := pruned.Add(-time.Hour)
+	clock := tokenClock{born: slow, prunedBefore: pruned}
+	for _, since := range []time.Duration{0, time.Minute} {
+		if got := clock.read(mono.Time(since), slow.Add(since)); !got.Equal(pruned.Add(since)) {
+			t.Errorf("after %v, tokens are dated %v", since, got)
+		}
+	}
+}
+
 func TestAStepFarBackIsFollowedOnlyIfMostRelaysBearItOut(t *testing.T) {
 	const month = 30 * 24 * time.Hour
 	right := time.Date(2027, 1, 31, 0, 0, 0, 0, time.UTC)

@@ -245,6 +245,26 @@ func TestAPeerKeepsLookingForALeaseThroughALongOutage(t *testing.T) {
 	}
 }
 
+func TestAPeerThatOnlySendsNoticesLeavesARelayThatLosesTheLedger(t *testing.T) {
+	for outage, leaves := range map[time.Duration]bool{firstRecordWait - time.Second: false, 2*firstRecordWait + time.Second: true} {
+		r, began := NewRoute(2, 1), mono.Time(time.Hour)
+		r.Next(began)
+		r.Connected(began)
+		var left bool
+		for since := time.Duration(0); since < time.Minute && !left; since += 50 * time.Millisecond {
+			now := began.Add(since)
+			action := r.Step(now)
+			if left = action == Move; action == Ask {
+				r.Heard(now, 4*time.Second)
+				r.NoLedger(now, since > 20*time.Second && since%(20*time.Second) < outage)
+			}
+		}
+		if left != leaves {
+			t.Errorf("with outages of %v, leaving is %v", outage, left)
+		}
+	}
+}
+
 func TestAPeerTurnsBackAtOnceFromAHomeWithNoLedger(t *testing.T) {
 	r := NewRoute(3, 1)
 	r.Next(0)

@@ -3,6 +3,7 @@ package ledger
 import (
 	"errors"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -151,5 +152,48 @@ func TestSideEntriesGoWithACheckpointOfVersion03(t *testing.T) {
 	must(0, errors.Join(batch.Set(tableMeta.key(), encode(&s.meta), nil), batch.Commit(pebble.NoSync), batch.Close()))
 	if err := b.Load(b.db); err != nil || len(b.scan(t)) != 1 {
 		t.Errorf("after the second upgrade: %v", err)
+	}
+}
+
+func TestTheRunningEstimateCountsAClickOnlyWithItsNotice(t *testing.T) {
+	t.Parallel()
+	for name, noticesCome := range map[string]bool{"an outage's notices are lost": false, "they come after its clicks": true} {
+		t.Run(name, func(t *testing.T) {
+			b, random := newBare(standardLayout, 16<<20), rand.New(rand.NewPCG(1, 1))
+			defer b.db.Close()
+			const downFrom, downUntil, perSecond = 20, 50, 400
+			var notices, clicks, late block.Block
+			for second := range int64(downUntil + 10) {
+				down := second >= downFrom && second < downUntil
+				for i := range int64(perSecond) {
+					a := token.Assignment{ID: token.ID{Seq: uint64(second*perSecond + i + 1)}, Issued: second, Plan: "deep", Probability: 0.5, SampleRate: 1}
+					a.Treated = random.Float64() < a.Probability
+					if a.Delivered = a.Treated; !down {
+						notices.Add(&uplift.Record{Assignment: a})
+					} else if noticesCome {
+						late.Add(&uplift.Record{Assignment: a})
+					}
+					if chance := random.Float64(); chance < 0.01 || a.Treated && chance < 0.11 {
+						clicks.Add(&uplift.Record{Assignment: a, HasOutcome: true, Outcome: 1})
+					}
+				}
+				for _, rows := range []*block.Block{&notices, &clicks, &late} {
+					if !down {
+						b.apply(rows.AppendTo(commandAppend.with(uint64(second+1)*uint64(time.Second), nil)))
+						rows.Reset()
+					}
+				}
+			}
+			got := b.estimator(true).Estimates()
+			if e := got.Estimates[0]; math.Abs(e.Uplift-0.1) > 0.025 {
+				t.Errorf("an uplift of 0.1 reads as %v", e)
+			}
+			for range 2 { // From the journal, and then from a checkpoint.
+				if loaded := must(loadStore(b.db, b.layout)).estimators; !proto.Equal(loaded.zero.Estimates(), got) || !maps.Equal(loaded.strays.Held.Newer, b.store.estimators.strays.Held.Newer) {
+					t.Error("a restart changes the estimate, or the clicks that are held")
+				}
+				b.apply(commandClose.with(0, nil))
+			}
+		})
 	}
 }

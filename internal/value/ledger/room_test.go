@@ -1,10 +1,12 @@
 package ledger
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lanternfeed/ebb/internal/base/slowtest"
@@ -31,6 +33,13 @@ func (c *cluster) sendLightDays() {
 func (n *Node) allTallied() bool {
 	_, tallied, _ := n.machine.thinnedAndTallied()
 	return tallied == n.machine.meta.Load().Blocks
+}
+
+func (n *Node) keptBytes(t *testing.T) (size uint64) {
+	must(0, n.group.View(patient(t), func(_ context.Context, db pebble.Reader) error {
+		return eachHead(db, tableKeptHeads, func(h tallyHead) { size += h.Size })
+	}))
+	return size
 }
 
 // leave has others take all but so much of the disk.
@@ -79,9 +88,10 @@ func TestAPruneThatKeepsTalliesWorksOnAFullDisk(t *testing.T) {
 	want := must(c.client.Report(patient(t), ledgerclient.Query{}, missing))
 	c.pruneAndSettle(2 * lightHours * time.Hour)
 	disk.leave(smallReserve)
+	rows := node.Info().Rows
 	_, _, err := c.client.PruneAs(patient(t), ledgerclient.Pruning{Before: time.Now().Add(-time.Hour), KeepTallies: true}, func(uint64) {
-		if free := disk.free(); free < smallReserve/4 {
-			t.Fatalf("the prune has left %d KiB free", free>>10)
+		if kept := node.keptBytes(t); node.Info().Rows == rows && kept > smallReserve/2 {
+			t.Fatalf("the prune has kept %d KiB of tallies, and deleted no record", kept>>10)
 		}
 	})
 	if state := node.Group().Status(); err != nil || state.State != "leader" || node.Info().Rows > 0 {

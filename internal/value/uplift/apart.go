@@ -40,7 +40,7 @@ func (a *answers) biasAmong(segment *answers, uneven bool) ebbv1.Bias {
 }
 
 // answers describes the outcomes of a row that leaves out the requests with none.
-func (c *cellTally) answers() *answers {
+func (c *cellTally) answers(segment *answers) *answers {
 	a := &answers{Outcomes: c.arms[0].requests + c.arms[1].requests}
 	a.Requests = math.Round(a.Outcomes * (c.turnout[0].requests + c.turnout[1].requests) / (c.turnout[0].outcomes + c.turnout[1].outcomes))
 	seen := extremes{math.Inf(1), math.Inf(-1)}
@@ -51,7 +51,7 @@ func (c *cellTally) answers() *answers {
 		}
 	}
 	if a.Vary = seen.Low < seen.High; seen.Low < 0 {
-		a.NotPositive++ // The sums do not say how many.
+		a.NotPositive = max(a.NotPositive+1, a.Outcomes*segment.NotPositive/segment.Outcomes) // Its own sums do not say how many.
 	}
 	return a
 }

@@ -292,7 +292,7 @@ func (t *Tally) Plans() []PlanValue {
 			Segment: s.name, Plan: c.plan, Version: cell.Version, Replies: c.replies, Served: append([]ServedBy{}, c.served...),
 			Treated: uint64(c.arms[1].requests), Untreated: uint64(c.arms[0].requests),
 		}
-		if v.Withheld = t.withheld(s, c.answers().biasAmong(&s.answers, c.turnout.uneven())); v.Withheld == "" {
+		if v.Withheld = t.withheld(s, c.answers(&s.answers).biasAmong(&s.answers, c.turnout.uneven())); v.Withheld == "" {
 			v.Uplift = c.uplift(s.baseline)
 		}
 		values = append(values, v)
