@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/knownbug"
 	"github.com/lanternfeed/ebb/internal/base/mono"
 )
 
@@ -43,4 +44,17 @@ func TestARequestsCallsAreToldOfEachOther(t *testing.T) {
 			}
 		}
 	}
+}
+
+// This is expected to fail: journal/bugs/bug-holds-add-up-across-calls.md.
+func TestAHoldBeforeOtherWorkIsBoundedToo(t *testing.T) {
+	var r Room
+	var seat Seat
+	for now := mono.Time(1); now < mono.Time(time.Minute); now = now.Add(40 * time.Millisecond) {
+		request := make(chan struct{})
+		seat, _ = r.Enter(now, "home", Signs{Context: request})
+		r.Leave(now.Add(20*time.Millisecond), &seat, 0)
+		close(request) // after as long again
+	}
+	knownbug.Shows(t, !seat.Partial, "a call that other work follows may be held until its cutoff")
 }

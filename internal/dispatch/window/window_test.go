@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/knownbug"
 	"github.com/lanternfeed/ebb/internal/base/mono"
 )
 
@@ -125,4 +126,10 @@ func TestAStoresRareHiccupsEachCostOnlyAShortRest(t *testing.T) {
 			t.Fatalf("the rest is %v", rest)
 		}
 	}
+}
+
+// This is expected to fail: journal/bugs/bug-store-trickle-breaks-p99.md. Nothing but another try tells a large read from a hiccup.
+func TestALargeReadIsNeverTriedAgain(t *testing.T) {
+	slow := turns(judgedSpan, 4*time.Millisecond, func(int) time.Duration { return 60 * time.Millisecond })
+	knownbug.Shows(t, len(slow) > 1, "several such reads are made in the first window")
 }

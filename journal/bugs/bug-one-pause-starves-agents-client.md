@@ -1,0 +1,11 @@
+# One pause made most of a Python service's requests `starved`
+
+**Found by:** A tester, which is a model, at 8d8512fb.
+
+**How it showed:** After a pause of 400 ms, 84% of requests were `starved`, and recovery took 20 s.
+
+**Cause:** Each reply that the pause made late counted as a stall.
+
+**Fix:** A stall that overlaps the last one counted is the same stall. The agent dates it by when the reply left.
+
+**Tests:** `TestAProcessThatStallsHoldsItsPlansBack` in internal/client/choose. The case has no `starved` reply after the pause. It cannot judge any more, since it wants half of the replies enhanced, and [the bound on holds](bug-held-replies-get-requests-shed.md) leaves a quarter.
