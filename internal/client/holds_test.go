@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/client/choose"
 	"github.com/lanternfeed/ebb/internal/client/script"
 	"github.com/lanternfeed/ebb/internal/control/meter"
@@ -56,4 +57,14 @@ func TestAnEarlierCallsHoldIsNoPartOfBaselinesTime(t *testing.T) {
 	if unheld := time.Since(start) - holds[0].Sum; took.Quantile(1) > 2*unheld+time.Millisecond {
 		t.Errorf("baseline is said to have taken %v, of a request that took %v without its hold", took.Quantile(1), unheld)
 	}
+}
+
+func BenchmarkRoom(b *testing.B) {
+	var r Room
+	b.RunParallel(func(p *testing.PB) {
+		for p.Next() {
+			seat := r.Enter(mono.Now(), "home", signsOf(b.Context(), "someone", time.Now()))
+			r.Leave(mono.Quick(), &seat, 0)
+		}
+	})
 }

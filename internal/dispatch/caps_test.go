@@ -2,8 +2,10 @@ package dispatch
 
 import (
 	"testing"
+	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/control/fanout"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -57,4 +59,19 @@ func TestARelayWithNoLeaseDoesNotSendABookedPlanToItsSecondChoice(t *testing.T) 
 	if r.ask(1, redis); r.about(1).GetVerdict() != pb.Verdict_VERDICT_NO_HOST {
 		t.Errorf("the client got %v", r.about(1))
 	}
+}
+
+func TestAJobThatItsGateRefusesStillCountsAgainstTheCap(t *testing.T) {
+	r := newRig(t)
+	relay := fanout.New(r.time.Add(-time.Minute), fanout.Config{})
+	relay.Granted(r.time, &pb.RelayGrant{
+		Offer: &pb.LeaseOffer{Epoch: 1, Serial: 1, Request: relay.Request(r.time).Request, LifeNs: int64(4 * time.Second)}, Terms: []byte{},
+		OwnAllowance: &pb.GateAllowance{Share: 1, Slices: map[string]float64{"rows": 15 * r.order(on("serving")).Size}},
+	})
+	r.cfg.Quota = relay.Quota()
+	r.sendDrawing(1, 10)
+	if r.report(&pb.FromGate{News: pb.JobNews_JOB_NEWS_REFUSED}, reserved1, reserved2); r.about(1).GetVerdict() != pb.Verdict_VERDICT_CAPPED {
+		t.Errorf("with room for one run, the client got %v", r.about(1))
+	}
+	r.expectNoJobs(reserved1, reserved2)
 }
