@@ -916,7 +916,7 @@ type Estimate struct {
 	Bias          Bias    `protobuf:"varint,18,opt,name=bias,proto3,enum=ebb.v1.Bias" json:"bias,omitempty"`
 	// The arms differ a little in how many outcomes they get, so a bias may yet show.
 	Suspect bool `protobuf:"varint,19,opt,name=suspect,proto3" json:"suspect,omitempty"`
-	// The records alone, with no prior, do not show a gain.
+	// The records alone, with no prior, do not show a gain for the requests that the plan would be served to.
 	Unproven bool `protobuf:"varint,20,opt,name=unproven,proto3" json:"unproven,omitempty"`
 	// With BIAS_UNEVEN: the records show a gain, or harm, whatever the outcomes were that one arm lacks.
 	HelpsAnyway bool `protobuf:"varint,21,opt,name=helps_anyway,json=helpsAnyway,proto3" json:"helps_anyway,omitempty"`
@@ -924,7 +924,9 @@ type Estimate struct {
 	// Harm is not shown by the bound that stays valid under continuous looking, so high < 0 withdraws nothing.
 	HarmUnproven bool `protobuf:"varint,23,opt,name=harm_unproven,json=harmUnproven,proto3" json:"harm_unproven,omitempty"`
 	// The estimate shows a loss that outcomes which are still on their way may explain.
-	Premature     bool `protobuf:"varint,24,opt,name=premature,proto3" json:"premature,omitempty"`
+	Premature bool `protobuf:"varint,24,opt,name=premature,proto3" json:"premature,omitempty"`
+	// Harm to the replies that were served is proven, and has not ended. The uplift at mean_hint may be a gain all the same.
+	HarmsServed   bool `protobuf:"varint,25,opt,name=harms_served,json=harmsServed,proto3" json:"harms_served,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1109,6 +1111,13 @@ func (x *Estimate) GetHarmUnproven() bool {
 func (x *Estimate) GetPremature() bool {
 	if x != nil {
 		return x.Premature
+	}
+	return false
+}
+
+func (x *Estimate) GetHarmsServed() bool {
+	if x != nil {
+		return x.HarmsServed
 	}
 	return false
 }
@@ -1600,8 +1609,10 @@ type ScanEnd struct {
 	PrunedBeforeCrc *uint32 `protobuf:"fixed32,4,opt,name=pruned_before_crc,json=prunedBeforeCrc,proto3,oneof" json:"pruned_before_crc,omitempty"`
 	// When the backup's newest assignment was issued, or the backup made if that is earlier. It orders
 	// backups of different ledgers. Older files have none, and a restore works it out.
-	Newest        int64  `protobuf:"varint,5,opt,name=newest,proto3" json:"newest,omitempty"`
-	TallyPieces   uint64 `protobuf:"varint,6,opt,name=tally_pieces,json=tallyPieces,proto3" json:"tally_pieces,omitempty"`
+	Newest      int64  `protobuf:"varint,5,opt,name=newest,proto3" json:"newest,omitempty"`
+	TallyPieces uint64 `protobuf:"varint,6,opt,name=tally_pieces,json=tallyPieces,proto3" json:"tally_pieces,omitempty"`
+	// In a restore: the first id of the group that made the backup.
+	MadeBy        uint64 `protobuf:"fixed64,70,opt,name=made_by,json=madeBy,proto3" json:"made_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1674,6 +1685,13 @@ func (x *ScanEnd) GetNewest() int64 {
 func (x *ScanEnd) GetTallyPieces() uint64 {
 	if x != nil {
 		return x.TallyPieces
+	}
+	return 0
+}
+
+func (x *ScanEnd) GetMadeBy() uint64 {
+	if x != nil {
+		return x.MadeBy
 	}
 	return 0
 }
@@ -1968,7 +1986,9 @@ type LedgerInfo struct {
 	// before pruned_before need not be, since a restore by e6f8121 set that and deleted nothing.
 	DoomedBefore int64 `protobuf:"varint,19,opt,name=doomed_before,json=doomedBefore,proto3" json:"doomed_before,omitempty"`
 	// The number of the first block that is not sealed yet.
-	NextBlock     uint64 `protobuf:"varint,30,opt,name=next_block,json=nextBlock,proto3" json:"next_block,omitempty"`
+	NextBlock uint64 `protobuf:"varint,30,opt,name=next_block,json=nextBlock,proto3" json:"next_block,omitempty"`
+	// The group's first id, which an override does not change. Version 0.4 gives none.
+	FoundedAs     uint64 `protobuf:"fixed64,70,opt,name=founded_as,json=foundedAs,proto3" json:"founded_as,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2143,6 +2163,13 @@ func (x *LedgerInfo) GetNextBlock() uint64 {
 	return 0
 }
 
+func (x *LedgerInfo) GetFoundedAs() uint64 {
+	if x != nil {
+		return x.FoundedAs
+	}
+	return 0
+}
+
 type LedgerNodes struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Nodes         []*LedgerNode          `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
@@ -2308,7 +2335,7 @@ const file_ebb_v1_ledger_proto_rawDesc = "" +
 	" \x03(\v2\x18.ebb.v1.GuardrailVerdictR\n" +
 	"guardrails\x12,\n" +
 	"\x06models\x18\v \x03(\v2\x14.ebb.v1.FeatureModelR\x06models\x12'\n" +
-	"\x0fshares_controls\x18\x0f \x01(\bR\x0esharesControls\"\xe0\x04\n" +
+	"\x0fshares_controls\x18\x0f \x01(\bR\x0esharesControls\"\x83\x05\n" +
 	"\bEstimate\x12\x18\n" +
 	"\asegment\x18\x01 \x01(\tR\asegment\x12\x12\n" +
 	"\x04plan\x18\x02 \x01(\tR\x04plan\x12\x18\n" +
@@ -2333,7 +2360,8 @@ const file_ebb_v1_ledger_proto_rawDesc = "" +
 	"\fhelps_anyway\x18\x15 \x01(\bR\vhelpsAnyway\x12!\n" +
 	"\fharms_anyway\x18\x16 \x01(\bR\vharmsAnyway\x12#\n" +
 	"\rharm_unproven\x18\x17 \x01(\bR\fharmUnproven\x12\x1c\n" +
-	"\tpremature\x18\x18 \x01(\bR\tprematureJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"\xad\x01\n" +
+	"\tpremature\x18\x18 \x01(\bR\tpremature\x12!\n" +
+	"\fharms_served\x18\x19 \x01(\bR\vharmsServedJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"\xad\x01\n" +
 	"\vScanRequest\x12\x16\n" +
 	"\x06merged\x18\x01 \x01(\bR\x06merged\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\x12\x14\n" +
@@ -2372,14 +2400,15 @@ const file_ebb_v1_ledger_proto_rawDesc = "" +
 	"\x04part\"=\n" +
 	"\x0fEstimatorsPiece\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\xf1\x01\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\x8a\x02\n" +
 	"\aScanEnd\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12#\n" +
 	"\rpruned_before\x18\x02 \x01(\x03R\fprunedBefore\x12+\n" +
 	"\x11estimators_sha256\x18\x03 \x01(\fR\x10estimatorsSha256\x12/\n" +
 	"\x11pruned_before_crc\x18\x04 \x01(\aH\x00R\x0fprunedBeforeCrc\x88\x01\x01\x12\x16\n" +
 	"\x06newest\x18\x05 \x01(\x03R\x06newest\x12!\n" +
-	"\ftally_pieces\x18\x06 \x01(\x04R\vtallyPiecesB\x14\n" +
+	"\ftally_pieces\x18\x06 \x01(\x04R\vtallyPieces\x12\x17\n" +
+	"\amade_by\x18F \x01(\x06R\x06madeByB\x14\n" +
 	"\x12_pruned_before_crc\"\x97\x01\n" +
 	"\x0fRestoreResponse\x12\x14\n" +
 	"\x05added\x18\x01 \x01(\x04R\x05added\x12'\n" +
@@ -2398,7 +2427,7 @@ const file_ebb_v1_ledger_proto_rawDesc = "" +
 	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12\x16\n" +
 	"\x06before\x18\x03 \x01(\x03R\x06before\"\x17\n" +
-	"\x15DescribeLedgerRequest\"\xfa\x04\n" +
+	"\x15DescribeLedgerRequest\"\x99\x05\n" +
 	"\n" +
 	"LedgerInfo\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12 \n" +
@@ -2424,7 +2453,9 @@ const file_ebb_v1_ledger_proto_rawDesc = "" +
 	"\x04held\x18\x12 \x03(\tR\x04held\x12#\n" +
 	"\rdoomed_before\x18\x13 \x01(\x03R\fdoomedBefore\x12\x1d\n" +
 	"\n" +
-	"next_block\x18\x1e \x01(\x04R\tnextBlockB\f\n" +
+	"next_block\x18\x1e \x01(\x04R\tnextBlock\x12\x1d\n" +
+	"\n" +
+	"founded_as\x18F \x01(\x06R\tfoundedAsB\f\n" +
 	"\n" +
 	"_days_left\"7\n" +
 	"\vLedgerNodes\x12(\n" +
