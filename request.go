@@ -31,7 +31,7 @@ type Request struct {
 	// Features let Ebb learn what each plan is worth to this request. Those past MaxFeatures are
 	// ignored, and so are all of them if there are Hints.
 	Features []Feature
-	// Exclude keeps the request out of extra work and out of its measurement.
+	// Exclude keeps the request out of extra work and out of its measurement. It is still protected from other requests' plans.
 	Exclude bool
 }
 

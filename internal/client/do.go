@@ -43,7 +43,7 @@ func Do[T any](ctx context.Context, c *Client, in choose.Input, arrived time.Tim
 	if remote != nil {
 		seat = remote.Seat
 	} else {
-		seat = c.room.Enter(now, in.Endpoint, signsOf(ctx, in.User, arrived))
+		seat = c.room.Enter(now, in.MeasuredAs(), signsOf(ctx, in.User, arrived))
 		defer func() { c.room.Leave(mono.Quick(), &seat, reply.Held) }()
 	}
 	seat.Tell(&in)
@@ -62,8 +62,8 @@ func Do[T any](ctx context.Context, c *Client, in choose.Input, arrived time.Tim
 	}
 
 	var err error
-	if isWatched(&d, &in) {
-		res.Value, err = watched(ctx, c, in.Endpoint, baseline)
+	if isWatched(&d) {
+		res.Value, err = watched(ctx, c, in.MeasuredAs(), baseline)
 	} else {
 		res.Value, err = baseline(ctx)
 	}

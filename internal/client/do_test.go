@@ -24,14 +24,14 @@ func TestAFailedBaselineIsReportedWithoutItsTime(t *testing.T) {
 	}
 }
 
-func TestAnExcludedRequestIsCountedWithoutItsTimeOrItsFailure(t *testing.T) {
+func TestAnExcludedRequestIsMeasuredApartFromItsEndpoint(t *testing.T) {
 	c := Start(Config{})
 	t.Cleanup(c.Close)
 	c.meter = meter.NewClient(1) // which no session drains
 	for _, err := range []error{nil, errors.New("refused")} {
-		_, _ = Do(t.Context(), c, choose.Input{Exclude: true}, time.Time{}, func(context.Context) (string, error) { return "", err }, nil)
+		_, _ = Do(t.Context(), c, choose.Input{Endpoint: "home", Exclude: true}, time.Time{}, func(context.Context) (string, error) { return "", err }, nil)
 	}
-	if r := c.meter.Drain(time.Second); r.Requests != 2 || r.Failed != 0 || len(r.Endpoints) != 0 {
+	if r := c.meter.Drain(time.Second); r.Requests != 2 || len(r.Endpoints) != 1 || r.Endpoints[0].Name != "home(excluded)" || r.Endpoints[0].Failed != 1 {
 		t.Errorf("the leader is told %v", r)
 	}
 }

@@ -34,8 +34,8 @@ type readWatch struct {
 	Reads
 }
 
-func isWatched(d *choose.Decision, in *choose.Input) bool {
-	return d.Terms != nil && !in.Exclude && rand.N(watchedOneIn) == 0
+func isWatched(d *choose.Decision) bool {
+	return d.Terms != nil && rand.N(watchedOneIn) == 0
 }
 
 // watched runs a baseline, and meters its reads.

@@ -83,8 +83,8 @@ func (c *Client) settle(remote *Remote, d *choose.Decision, in *choose.Input, v 
 	v.Token = c.signAhead(d, in.User, v.Ending)
 	cutoff, safe := d.Terms.Cutoffs(in.Endpoint)
 	reply := remote.Settle(v, max(cutoff, safe))
-	if isWatched(d, in) {
-		c.meterReads(in.Endpoint, reply.Reads)
+	if isWatched(d) {
+		c.meterReads(in.MeasuredAs(), reply.Reads)
 	}
 	switch {
 	case reply.BaselineFailed && v.Plan != "":

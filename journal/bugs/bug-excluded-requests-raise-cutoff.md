@@ -6,8 +6,8 @@
 
 **Cause:** The meter added every request's time to its endpoint.
 
-**Fix:** An excluded request is counted, with its reason and its shard, but its time, its failure and its reads are not. The agent and the front use the same meter.
+**Fix:** Excluded requests are measured as an endpoint of their own, such as `home(excluded)`, and are left out of the client's own tail. The agent and the front use the same meter.
 
-**Tests:** `TestAnExcludedRequestIsCountedWithoutItsTimeOrItsFailure` in internal/client. Two tests in internal/control/policy had used `Exclude` for measured requests with no plan, and now offer none.
+**Tests:** `TestAnExcludedRequestIsMeasuredApartFromItsEndpoint` in internal/client, and `TestAnExcludedRequestIsNotInItsClientsOwnTail` in choose. Two tests in internal/control/policy had used `Exclude` for an endpoint's own requests with no plan, and now offer none.
 
-**Cost:** The governor no longer protects an endpoint whose requests are all excluded. To be measured with no extra work, a request should offer no plans.
+**What failed:** [Not measuring them at all](bug-excluded-requests-fail-for-good.md).

@@ -73,7 +73,7 @@ func (c *Chooser) decide(now mono.Time, in *Input, rnd uint64, first, d *Decisio
 	d.watched = inCell.GetWatched()
 	trim := max(tail.shardTrim(shardTrim), tail.cut(stale, time.Duration(inCell.GetSafeCutoffUs())*time.Microsecond))
 	reason := v.terms.weigh(in, in.Cohort(r.dice.next()), trim, r.dice.next(), &r.bid)
-	if e := r.bid.endpoint; e != nil {
+	if e := r.bid.endpoint; e != nil && !in.Exclude {
 		d.SafeCutoff, d.tail, d.size = time.Duration(e.SafeCutoffUs)*time.Microsecond, tail, r.bid.Size
 		d.inTail, d.quickShard = tail.times.freshCount.Load() < countsPerRenewal, shardTrim >= 1
 	}

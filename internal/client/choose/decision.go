@@ -55,6 +55,15 @@ type Input struct {
 	Has func(plan string) bool
 }
 
+// MeasuredAs is the endpoint that the request's baseline counts toward. Excluded requests have one
+// of their own, so that they move no cutoff, and are still protected from others' plans.
+func (in *Input) MeasuredAs() string {
+	if in.Exclude {
+		return in.Endpoint + "(excluded)"
+	}
+	return in.Endpoint
+}
+
 // Described returns the features that count.
 func (in *Input) Described() []feature.Feature {
 	if len(in.Hints) > 0 || in.Exclude {

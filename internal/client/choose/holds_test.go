@@ -23,3 +23,12 @@ func TestACrowdedRequestIsInNeitherArm(t *testing.T) {
 		t.Errorf("got %+v", d)
 	}
 }
+
+func TestAnExcludedRequestIsNotInItsClientsOwnTail(t *testing.T) {
+	in := request(2, 0, 0)
+	in.Exclude = true
+	d := leased(testTerms()).Decide(begin, &in, 1)
+	if _, counted := d.BaselineTook(time.Second); counted {
+		t.Error("it was counted")
+	}
+}

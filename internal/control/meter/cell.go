@@ -40,10 +40,11 @@ func (m *cellMeter) note(terms *pb.CellTerms) {
 
 // countBaseline counts a request's baseline in t, which is for the leader, and for the dispatcher too.
 func (c *Client) countBaseline(t *clientTally, in *choose.Input, d *choose.Decision, ending choose.Reason, took time.Duration, failed bool) *endpointTally {
-	e := entry(&t.endpoints, in.Endpoint, MaxEndpoints)
+	endpoint := in.MeasuredAs()
+	e := entry(&t.endpoints, endpoint, MaxEndpoints)
 	e.count(d, ending, took, in.Units(), failed)
 	e.inCells = e.inCells || d.Cell != nil
-	if t.cell = d.Cell; slices.Contains(d.Cell.GetTroubled(), in.Endpoint) {
+	if t.cell = d.Cell; slices.Contains(d.Cell.GetTroubled(), endpoint) {
 		e.inTrouble = true
 	}
 	c.cell.note(d.Cell)
@@ -52,7 +53,7 @@ func (c *Client) countBaseline(t *clientTally, in *choose.Input, d *choose.Decis
 	}
 	s := stripe.Lock(&c.cell.tallies)
 	s.Value.requests++
-	inCell := entry(&s.Value.endpoints, in.Endpoint, MaxEndpoints)
+	inCell := entry(&s.Value.endpoints, endpoint, MaxEndpoints)
 	inCell.count(d, ending, took, in.Units(), failed)
 	inCell.noteVersions(d.Terms)
 	s.Unlock()

@@ -41,12 +41,7 @@ func (c *Client) Observe(in *choose.Input, d choose.Decision, baselineTook time.
 	s := stripe.Lock(&c.tallies)
 	defer s.Unlock()
 	t := &s.Value
-	if c.count(t, in, &d, ending); in.Exclude { // It is load, but its time must move no cutoff.
-		if in.Shard != "" {
-			entry(&t.shards, in.Shard, MaxShards).untimed++
-		}
-		return
-	}
+	c.count(t, in, &d, ending)
 	e := c.countBaseline(t, in, &d, ending, baselineTook, false)
 	e.periods.add(d.QuietPeriod, baselineTook)
 	if d.Plan != nil {
@@ -78,10 +73,8 @@ func (c *Client) Observe(in *choose.Input, d choose.Decision, baselineTook time.
 func (c *Client) Failed(in *choose.Input, d choose.Decision, ending choose.Reason) {
 	s := stripe.Lock(&c.tallies)
 	defer s.Unlock()
-	if !in.Exclude {
-		s.Value.failed++
-		c.countBaseline(&s.Value, in, &d, ending, 0, true)
-	}
+	s.Value.failed++
+	c.countBaseline(&s.Value, in, &d, ending, 0, true)
 	c.count(&s.Value, in, &d, ending)
 }
 
