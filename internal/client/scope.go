@@ -87,6 +87,7 @@ func (s *scope) track(ctx context.Context, mayOutlive bool, f func() error) erro
 		if err := s.moveOn(1); err != nil {
 			return err
 		}
+		began := time.Now()
 		if err := f(); err != nil {
 			return err
 		}
@@ -95,7 +96,7 @@ func (s *scope) track(ctx context.Context, mayOutlive bool, f func() error) erro
 			return status.FromContextError(err).Err()
 		}
 		cutoff, _ := s.attempt.ctx.Deadline()
-		s.fanout.Ended(ctx, cutoff)
+		s.fanout.Ended(ctx, began, cutoff)
 		s.attempt.track(-1)
 		return nil
 	})

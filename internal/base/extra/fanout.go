@@ -20,9 +20,8 @@ var errTimedOut = fmt.Errorf("ebb: the work went on only after its own timeout f
 // may be a child of that one, and be cancelled while the parent's timeout still runs.
 type Fanout struct {
 	mu sync.Mutex
-	// open counts the calls in progress, since began. Once it has passed one, the work has fanned out.
+	// open counts the calls in progress. Once it has passed one, the work has fanned out.
 	open   int
-	began  time.Time
 	fanned bool
 	// timeout is the latest context with a deadline of the work's own, under which calls fanned out.
 	timeout context.Context
@@ -30,11 +29,14 @@ type Fanout struct {
 	due time.Time
 }
 
-// Ended notes a call that ended well. cutoff is the deadline that the work was given, or zero.
-func (f *Fanout) Ended(ctx context.Context, cutoff time.Time) {
+// Ended notes a call that began at the given time, and ended well. cutoff is the deadline that the work was given, or zero.
+func (f *Fanout) Ended(ctx context.Context, began, cutoff time.Time) {
 	own, limited := ctx.Deadline()
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if time.Now().After(f.due) { // The work has waited past that for this call, so it was not its cue.
+		f.due = time.Time{}
+	}
 	if f.open--; !limited || !cutoff.IsZero() && !own.Before(cutoff) {
 		return
 	}
@@ -42,7 +44,7 @@ func (f *Fanout) Ended(ctx context.Context, cutoff time.Time) {
 	if !f.fanned && left >= closeCall {
 		return
 	}
-	if (f.inherits(ctx, own) || left < max(time.Since(f.began), closeCall)) && (f.due.IsZero() || own.Before(f.due)) {
+	if (f.inherits(ctx, own) || left < max(time.Since(began), closeCall)) && (f.due.IsZero() || own.Before(f.due)) {
 		f.due = own
 	}
 	f.timeout = ctx
@@ -62,12 +64,11 @@ func (f *Fanout) inherits(ctx context.Context, deadline time.Time) bool {
 func (f *Fanout) MoveOn(calls int) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	now := time.Now()
-	if f.timeout != nil && errors.Is(f.timeout.Err(), context.DeadlineExceeded) || !f.due.IsZero() && !now.Before(f.due) {
+	if f.timeout != nil && errors.Is(f.timeout.Err(), context.DeadlineExceeded) || !f.due.IsZero() && !time.Now().Before(f.due) {
 		return errTimedOut
 	}
 	if f.open == 0 {
-		f.timeout, f.due, f.began = nil, time.Time{}, now
+		f.timeout, f.due = nil, time.Time{}
 	}
 	f.open += calls
 	f.fanned = f.fanned || f.open > 1

@@ -67,8 +67,9 @@ type Calls struct {
 // Track implements Work. A call that panics stays in progress.
 func (c *Calls) Track(ctx context.Context, call func() error) error {
 	c.note(1, c.fanout.MoveOn(1))
+	began := time.Now()
 	err := call()
-	c.fanout.Ended(ctx, time.Time{})
+	c.fanout.Ended(ctx, began, time.Time{})
 	c.note(-1, cmp.Or(err, ctx.Err()))
 	return err
 }

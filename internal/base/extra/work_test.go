@@ -62,3 +62,20 @@ func TestAFanOutsTimeoutCountsThoughItsCallsContextsAreCancelled(t *testing.T) {
 		})
 	}
 }
+
+func TestQuickCallsWithTimeoutsDoNotFailWorkThatAwaitsASlowerOne(t *testing.T) {
+	for _, slow := range []time.Duration{3 * time.Second, 9 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			var calls Calls
+			go calls.Track(t.Context(), func() error { time.Sleep(slow); return nil }) //nolint:errcheck // Err has it.
+			for range 2 {
+				ctx, cancel := context.WithTimeout(t.Context(), 2100*time.Millisecond)
+				_ = calls.Track(ctx, func() error { time.Sleep(min(slow/3, 2*time.Second)); return nil })
+				cancel()
+			}
+			if time.Sleep(time.Minute); calls.Err() != nil {
+				t.Errorf("beside a call of %v: %v", slow, calls.Err())
+			}
+		})
+	}
+}
