@@ -82,5 +82,7 @@ func (w *Window) Leave(now mono.Time, quick bool) {
 	if w.advance(now); quick && w.room() <= 0 { // A limit that is not reached has not been tested.
 		w.limit += increase
 	}
-	w.flying--
+	if w.flying--; quick {
+		w.blocks.quick++
+	}
 }

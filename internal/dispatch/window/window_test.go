@@ -133,3 +133,15 @@ func TestALargeReadIsNeverTriedAgain(t *testing.T) {
 	slow := turns(judgedSpan, 4*time.Millisecond, func(int) time.Duration { return 60 * time.Millisecond })
 	knownbug.Shows(t, len(slow) > 1, "several such reads are made in the first window")
 }
+
+func TestFrequentHiccupsAmongManyQuickReadsBanNoPlan(t *testing.T) {
+	slow := turns(10*time.Minute, 15*time.Millisecond, func(turn int) time.Duration {
+		if turn%400 == 0 {
+			return 60 * time.Millisecond
+		}
+		return 10 * time.Millisecond
+	})
+	if len(slow) < 130 {
+		t.Errorf("plans had %d turns, of about 60,000", 400*len(slow))
+	}
+}
