@@ -38,7 +38,7 @@ func (r *rival) mayHold() bool {
 	return (!r.byPeak || r.open-r.ended <= r.peak) && (!r.byTime || r.credit >= 0)
 }
 
-func (r *rival) Enter(now mono.Time, _ string, _ room.Signs) (seat room.Seat, end *room.Hold) {
+func (r *rival) Enter(now, _ mono.Time, _ string, _ room.Signs) (seat room.Seat, end *room.Hold) {
 	r.advance(now)
 	r.open++
 	if r.peak = max(r.peak, r.open-r.ended-len(r.holds)); !r.mayHold() {
@@ -55,7 +55,7 @@ func (r *rival) Leave(now mono.Time, _ *room.Seat, _ time.Duration) {
 	r.open--
 }
 
-func (r *rival) Ahead(int) {}
+func (r *rival) Ahead(room.Place) {}
 
 func (r *rival) Hold(now mono.Time, h *room.Hold) bool {
 	if r.advance(now); !r.mayHold() {

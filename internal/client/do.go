@@ -43,7 +43,7 @@ func Do[T any](ctx context.Context, c *Client, in choose.Input, arrived time.Tim
 	if remote != nil {
 		seat = remote.Seat
 	} else {
-		seat = c.room.Enter(now, in.MeasuredAs(), signsOf(ctx, in.User, arrived))
+		seat = c.room.Enter(now, start, in.MeasuredAs(), signsOf(ctx, in.User, arrived))
 		defer func() { c.room.Leave(mono.Quick(), &seat, reply.Held) }()
 	}
 	seat.Tell(&in)
@@ -57,7 +57,7 @@ func Do[T any](ctx context.Context, c *Client, in choose.Input, arrived time.Tim
 	var extra *race[T]
 	if d.Plan != nil || d.Book != nil {
 		extra = startRace(ctx, c, &in, &d, start, plans)
-		extra.spare = seat.Spare
+		extra.place = seat.Place
 		defer extra.end()
 	}
 

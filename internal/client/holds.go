@@ -16,9 +16,9 @@ type Room struct {
 }
 
 // Enter counts a request, and ends a hold if the request needs its place.
-func (r *Room) Enter(now mono.Time, endpoint string, signs room.Signs) room.Seat {
+func (r *Room) Enter(now, start mono.Time, endpoint string, signs room.Signs) room.Seat {
 	r.mu.Lock()
-	seat, hold := r.room.Enter(now, endpoint, signs)
+	seat, hold := r.room.Enter(now, start, endpoint, signs)
 	r.mu.Unlock()
 	if hold != nil {
 		hold.End()
@@ -62,11 +62,11 @@ func (r *race[T]) takeRoom(hold context.Context, a *attempt, now mono.Time) (giv
 	remote, _ := r.ctx.(*Remote)
 	in := r.client.roomOf(remote)
 	if a.returned.Load() != 0 {
-		in.with(func(in *room.Room) { in.Ahead(r.spare) })
+		in.with(func(in *room.Room) { in.Ahead(r.place) })
 		return hold.Done(), func() {}
 	}
 	hold, end := context.WithCancel(hold)
-	h, held := &room.Hold{Start: r.start, Spare: r.spare, End: end}, false
+	h, held := &room.Hold{Start: r.start, Place: r.place, End: end}, false
 	if in.with(func(r *room.Room) { held = r.Hold(now, h) }); !held {
 		end()
 		return hold.Done(), end

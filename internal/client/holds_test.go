@@ -63,7 +63,7 @@ func BenchmarkRoom(b *testing.B) {
 	var r Room
 	b.RunParallel(func(p *testing.PB) {
 		for p.Next() {
-			seat := r.Enter(mono.Now(), "home", signsOf(b.Context(), "someone", time.Now()))
+			seat := r.Enter(mono.Now(), mono.Quick(), "home", signsOf(b.Context(), "someone", time.Now()))
 			r.Leave(mono.Quick(), &seat, 0)
 		}
 	})

@@ -12,6 +12,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/base/stack"
 	"github.com/lanternfeed/ebb/internal/client/choose"
 	"github.com/lanternfeed/ebb/internal/client/place"
+	"github.com/lanternfeed/ebb/internal/client/room"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -20,7 +21,7 @@ type race[T any] struct {
 	client *Client
 	ctx    context.Context
 	start  mono.Time
-	spare  int         // as in room.Seat; only for the request's goroutine
+	place  room.Place  // only for the request's goroutine
 	shared atomic.Bool // as in extra.Mark
 
 	mu       sync.Mutex // guards the rest; taken before the route's

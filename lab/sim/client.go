@@ -54,7 +54,7 @@ func (n *clientNode) bootClient(p *process) {
 func (c *client) decide(in *choose.Input, seat *room.Seat) choose.Decision {
 	var hold *room.Hold
 	// Each request makes one call, so it needs no signs.
-	if *seat, hold = c.room.Enter(c.now, in.Endpoint, room.Signs{}); hold != nil {
+	if *seat, hold = c.room.Enter(c.now, c.now, in.Endpoint, room.Signs{}); hold != nil {
 		hold.End()
 	}
 	if seat.Tell(in); c.cell.off {

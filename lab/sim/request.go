@@ -134,7 +134,7 @@ func (r *request) stageEnded(ok bool) {
 	}
 	if r.attempt != nil {
 		if e := r.attempt.ending; r.baselineDone != 0 && (e == choose.Enhanced || e == choose.Dark) {
-			r.client.room.Ahead(r.seat.Spare)
+			r.client.room.Ahead(r.seat.Place)
 		}
 		r.attempt.baselineAdvanced()
 	}
@@ -188,7 +188,7 @@ func (r *request) takeRoom() {
 	if r.hold != nil || !r.decision.NeedsRoom() {
 		return
 	}
-	hold := &room.Hold{Start: r.start(), Spare: r.seat.Spare, End: func() { r.attempt.end(r.attempt.place.Missed()) }}
+	hold := &room.Hold{Start: r.start(), Place: r.seat.Place, End: func() { r.attempt.end(r.attempt.place.Missed()) }}
 	if r.client.room.Hold(r.client.now, hold) {
 		r.hold = hold
 	} else {

@@ -74,7 +74,7 @@ func (s *session) begin(id int64, in *reader) error {
 	}
 	r.visit = visit{endpoint: r.stated.Endpoint, size: (&choose.Input{Size: r.stated.Size}).Units(), start: mono.Now()}
 	s.cpu.baselineBegan(&r.visit)
-	r.seat = s.process.Room.Enter(r.visit.start, (&choose.Input{Endpoint: r.stated.Endpoint, Exclude: r.stated.Exclude}).MeasuredAs(), r.signs(age))
+	r.seat = s.process.Room.Enter(r.visit.start, r.visit.start.Add(-age), (&choose.Input{Endpoint: r.stated.Endpoint, Exclude: r.stated.Exclude}).MeasuredAs(), r.signs(age))
 	r.wanted, r.abandon = context.WithCancel(s.ctx)
 	s.requests[id], s.unstarted = r, append(s.unstarted, r)
 	return nil

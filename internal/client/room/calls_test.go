@@ -35,7 +35,7 @@ func TestARequestsCallsAreToldOfEachOther(t *testing.T) {
 			var got [3]told
 			signs := c.signs(request)
 			for i := range got {
-				seat, _ := r.Enter(now.Add(ms), "home", signs)
+				seat, _ := r.Enter(now.Add(ms), now, "home", signs)
 				got[i], now = told{seat.Partial, seat.Held, seat.HeldSinceStart}, now.Add(20*ms)
 				r.Leave(now, &seat, ms)
 			}
@@ -52,7 +52,7 @@ func TestAHoldBeforeOtherWorkIsBoundedToo(t *testing.T) {
 	var seat Seat
 	for now := mono.Time(1); now < mono.Time(time.Minute); now = now.Add(40 * time.Millisecond) {
 		request := make(chan struct{})
-		seat, _ = r.Enter(now, "home", Signs{Context: request})
+		seat, _ = r.Enter(now, now, "home", Signs{Context: request})
 		r.Leave(now.Add(20*time.Millisecond), &seat, 0)
 		close(request) // after as long again
 	}

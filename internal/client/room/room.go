@@ -4,7 +4,7 @@
 // Ebb cannot see those, or the requests that queue or are refused for want of them. So it goes by what it can see:
 //
 //   - Replies are held only while the requests in progress are fewer than baseline alone has lately reached.
-//     The process is known to take that many, so the next one gets in, and its arrival ends a hold.
+//     The process is known to take that many, so the next one gets in, and its arrival ends a hold. The same goes for each endpoint.
 //   - If no requests arrive while replies are held, they may be queueing outside, as for a worker that
 //     takes one at a time. Such a process holds replies for only a small share of its time.
 //
@@ -12,7 +12,6 @@
 package room
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -21,8 +20,6 @@ import (
 )
 
 const (
-	// A peak is remembered for one to two eras. Each lasts eraSpan, or eraRequests if those take longer.
-	eraSpan, eraRequests = time.Minute, 1000
 	// Holds may take idleShare of the time with no request, since a queue grows as that time shrinks.
 	// busyShare of the rest lets a process that is never idle hold a few.
 	idleShare, busyShare = 0.1, 0.01
@@ -33,17 +30,19 @@ const (
 	// Requests that find more than mostSpare places are all alike.
 	// Fewer plans start once over bearableLoss of them are given up.
 	mostSpare, bearableLoss = 15, 0.5
+	// Endpoints past mostEndpoints count as one.
+	mostEndpoints = 256
 	// leastTried of the plans that cannot be waited for still start, to show whether they need it.
 	leastTried = 1.0 / 16
 )
 
 // Room is one process's requests in progress. The zero value is ready. It is not safe for concurrent use.
 type Room struct {
-	open  int     // requests in progress
-	holds []*Hold // the latest request's is last
-	ended int     // holds that an arrival has ended, and that await Unhold
+	// A limit may be on the whole process, or on one of its routes.
+	all       crowd
+	endpoints map[uint64]*crowd
+	holds     []*Hold // the latest request's is last
 
-	peak peak
 	// credit is for how much longer replies may be held, as of at. A hold that has begun may overdraw it.
 	credit time.Duration
 	at     mono.Time
@@ -62,9 +61,15 @@ type Room struct {
 type Seat struct {
 	// Crowded is the chance that it must do without a plan.
 	Crowded float64
-	// Spare is how many more requests there was room for, or negative if it could not count on a hold.
-	Spare int
+	Place   Place
 	Call
+}
+
+// Place is where a request stood as it entered.
+type Place struct {
+	crowd *crowd // its endpoint's
+	// spare is how many more requests there was room for, or negative if it could not count on a hold.
+	spare int
 }
 
 // Tell sets what a decision needs to know of the seat.
@@ -74,15 +79,15 @@ func (s *Seat) Tell(in *choose.Input) {
 
 // Hold is one reply's wait for its plan.
 type Hold struct {
-	// Start and Spare are the request's.
+	// Start and Place are the request's.
 	Start mono.Time
-	Spare int
+	Place Place
 	// End makes the reply leave. It is for whoever Enter returns the hold to.
 	End func()
 }
 
-// Enter counts a request, which must Leave. It also returns the hold that must end for it, if any.
-func (r *Room) Enter(now mono.Time, endpoint string, signs Signs) (seat Seat, end *Hold) {
+// Enter counts a request that began at start, which must Leave. It also returns the hold that must end for it, if any.
+func (r *Room) Enter(now, start mono.Time, endpoint string, signs Signs) (seat Seat, end *Hold) {
 	r.advance(now)
 	if r.arrived != 0 {
 		r.gap += (r.at.Sub(r.arrived) - r.gap) / remembered
@@ -90,46 +95,46 @@ func (r *Room) Enter(now mono.Time, endpoint string, signs Signs) (seat Seat, en
 	if r.arrived = r.at; len(r.holds) > 0 {
 		r.credit = provenGaps * r.gap
 	}
-	r.open++
-	r.peak.note(now, r.open-r.ended-len(r.holds))
-	if seat.Call = r.calls.begin(now, endpoint, signs); seat.Partial || !r.mayHold() {
-		seat.Spare, seat.Crowded = -1, r.behind
+	if seat.Call = r.calls.begin(now, endpoint, signs); seat.place.earlier > 0 {
+		start = now // It was counted in its earlier calls.
+	}
+	own := r.crowdOf(seat.place.endpoint)
+	own.enter(now, start)
+	r.all.enter(now, start)
+	if spare := min(r.spare(own), mostSpare); seat.Partial || r.credit < 0 || spare < 0 {
+		seat.Place, seat.Crowded = Place{own, -1}, r.behind
 	} else { // The last places are of little use to a plan that outlasts many arrivals.
-		seat.Spare = min(r.spare(), mostSpare)
-		seat.Crowded = max(r.lost[seat.Spare]-bearableLoss, 0) / (1 - bearableLoss)
+		seat.Place, seat.Crowded = Place{own, spare}, max(r.lost[spare]-bearableLoss, 0)/(1-bearableLoss)
 	}
 	seat.Crowded = min(seat.Crowded, 1-leastTried)
-	if last := len(r.holds) - 1; last >= 0 && r.spare() < 0 { // Its plan has done the least.
-		end, r.ended = r.holds[last], r.ended+1
-		r.holds = slices.Delete(r.holds, last, last+1)
-	}
-	return seat, end
+	return seat, r.makeWay(own)
 }
 
 // Leave notes that a request's reply has left, after being held for so long.
 func (r *Room) Leave(now mono.Time, seat *Seat, held time.Duration) {
 	r.calls.end(now, &seat.Call, held)
 	r.advance(now)
-	r.open--
+	r.all.open--
+	seat.Place.crowd.open--
 }
 
 // Ahead notes that a plan has finished before its baseline.
-func (r *Room) Ahead(spare int) {
+func (r *Room) Ahead(p Place) {
 	r.behind -= r.behind / remembered
-	r.learn(spare, 0)
+	r.learn(p, 0)
 }
 
-func (r *Room) learn(spare int, lost float64) {
-	if spare >= 0 {
-		r.lost[spare] += (lost - r.lost[spare]) / remembered
+func (r *Room) learn(p Place, lost float64) {
+	if p.spare >= 0 {
+		r.lost[p.spare] += (lost - r.lost[p.spare]) / remembered
 	}
 }
 
 // Hold reports whether a reply may wait for its plan. If so, Unhold is due, however the wait ends.
 func (r *Room) Hold(now mono.Time, h *Hold) bool {
 	r.advance(now)
-	if r.behind += (1 - r.behind) / remembered; !r.mayHold() {
-		r.learn(h.Spare, 1)
+	if r.behind += (1 - r.behind) / remembered; r.credit < 0 || r.spare(h.Place.crowd) < 0 {
+		r.learn(h.Place, 1)
 		return false
 	}
 	i := len(r.holds)
@@ -137,6 +142,7 @@ func (r *Room) Hold(now mono.Time, h *Hold) bool {
 		i--
 	}
 	r.holds = slices.Insert(r.holds, i, h)
+	r.count(h, 1, 0)
 	return true
 }
 
@@ -145,20 +151,49 @@ func (r *Room) Unhold(now mono.Time, h *Hold) {
 	r.advance(now)
 	if i := slices.Index(r.holds, h); i >= 0 {
 		r.holds = slices.Delete(r.holds, i, i+1)
-		r.learn(h.Spare, 0)
+		r.count(h, -1, 0)
+		r.learn(h.Place, 0)
 	} else {
-		r.learn(h.Spare, 1)
-		r.ended--
+		r.count(h, 0, -1)
+		r.learn(h.Place, 1)
 	}
 }
 
-func (r *Room) mayHold() bool { return r.credit >= 0 && r.spare() >= 0 }
+// makeWay returns the hold that must end for an arrival in a crowd, if any. That is the latest request's, whose plan has done the least.
+func (r *Room) makeWay(own *crowd) *Hold {
+	if r.spare(own) >= 0 {
+		return nil
+	}
+	anyWillDo := own.spare() >= 0 || own.held == 0 && r.all.spare() < 0
+	for i, h := range slices.Backward(r.holds) {
+		if anyWillDo || h.Place.crowd == own {
+			r.holds = slices.Delete(r.holds, i, i+1)
+			r.count(h, -1, 1)
+			return h
+		}
+	}
+	return nil
+}
 
-// spare is how many more requests there may be while replies are held.
-// It leaves places under the peak for requests that arrive together, before a reply can make way.
-func (r *Room) spare() int {
-	most := max(r.peak.present, r.peak.former, 1)
-	return most - int(math.Sqrt(float64(most-1))) - (r.open - r.ended)
+func (r *Room) count(h *Hold, held, ended int) {
+	for _, c := range [...]*crowd{&r.all, h.Place.crowd} {
+		c.held, c.ended = c.held+held, c.ended+ended
+	}
+}
+
+func (r *Room) spare(own *crowd) int { return min(r.all.spare(), own.spare()) }
+
+func (r *Room) crowdOf(endpoint uint64) *crowd {
+	if r.endpoints == nil {
+		r.endpoints = map[uint64]*crowd{}
+	}
+	if r.endpoints[endpoint] == nil && len(r.endpoints) >= mostEndpoints {
+		endpoint = 0
+	}
+	if r.endpoints[endpoint] == nil {
+		r.endpoints[endpoint] = &crowd{}
+	}
+	return r.endpoints[endpoint]
 }
 
 // advance accounts for the time since the last event. Time only repays a debt: credit that was saved up would be spent in one long queue.
@@ -166,7 +201,7 @@ func (r *Room) advance(now mono.Time) {
 	passed := max(now.Sub(r.at), 0)
 	r.at = r.at.Add(passed)
 	share := busyShare
-	if r.open == 0 {
+	if r.all.open == 0 {
 		share = idleShare
 	}
 	if len(r.holds) > 0 {
@@ -174,18 +209,4 @@ func (r *Room) advance(now mono.Time) {
 	} else if r.credit < 0 {
 		r.credit = min(r.credit+time.Duration(share*float64(passed)), 0)
 	}
-}
-
-// peak is the most baselines that have been in progress at once, in this era and the one before.
-type peak struct {
-	present, former int
-	since           mono.Time
-	requests        int
-}
-
-func (p *peak) note(now mono.Time, baselines int) {
-	if p.requests++; p.requests > eraRequests && now.Sub(p.since) > eraSpan {
-		*p = peak{former: p.present, since: now}
-	}
-	p.present = max(p.present, baselines)
 }

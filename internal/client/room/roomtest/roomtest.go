@@ -14,9 +14,9 @@ import (
 
 // Rule has the methods of a room.Room.
 type Rule interface {
-	Enter(mono.Time, string, room.Signs) (room.Seat, *room.Hold)
+	Enter(now, start mono.Time, endpoint string, signs room.Signs) (room.Seat, *room.Hold)
 	Leave(mono.Time, *room.Seat, time.Duration)
-	Ahead(spare int)
+	Ahead(room.Place)
 	Hold(mono.Time, *room.Hold) bool
 	Unhold(mono.Time, *room.Hold)
 }
@@ -28,6 +28,10 @@ type Service struct {
 	Processes, Places int
 	Sheds             bool
 	Plan              time.Duration
+	// Before is how long a request has its place before the rule sees it.
+	Before time.Duration
+	// Other, unless zero, is about how long the requests of a second endpoint take. They are as many, and need no place.
+	Other time.Duration
 }
 
 // Outcome is what a service's callers saw. Its shares are of all requests.
@@ -75,6 +79,10 @@ func (s Service) Run(seed uint64, newRule func() Rule) Outcome {
 		next = next.Add(time.Duration(random.ExpFloat64() / s.PerSecond * 1e9))
 		r.advance(next)
 		r.queue = append(r.queue, request{next, time.Duration(20e6 * math.Exp(0.6*random.NormFloat64())), random.Float64()})
+		if p := r.processes[0]; s.Other > 0 {
+			seat := r.enter(p, "other")
+			r.after(time.Duration(random.ExpFloat64()*float64(s.Other)), func() { p.Leave(r.now, &seat, 0) })
+		}
 		if r.accept(); s.Sheds && len(r.queue) > 0 {
 			r.queue, r.Refused = nil, r.Refused+1.0/requests
 		}
@@ -104,16 +112,21 @@ func (r *run) accept() {
 	if i := slices.IndexFunc(r.processes, func(p *process) bool { return p.open < r.Places }); i >= 0 && len(r.queue) > 0 {
 		p, q := r.processes[i], r.queue[0]
 		r.processes, r.queue = append(slices.Delete(r.processes, i, i+1), p), r.queue[1:]
-		r.serve(p, q)
+		p.open++
+		r.after(r.Before, func() { r.serve(p, q) })
 	}
 }
 
-func (r *run) serve(p *process, q request) {
-	p.open++
-	seat, ended := p.Enter(r.now, "", room.Signs{})
+func (r *run) enter(p *process, endpoint string) room.Seat {
+	seat, ended := p.Enter(r.now, r.now.Add(-r.Before), endpoint, room.Signs{})
 	if ended != nil {
 		r.after(200*time.Microsecond, ended.End) // A reply takes a moment to leave.
 	}
+	return seat
+}
+
+func (r *run) serve(p *process, q request) {
+	seat := r.enter(p, "home")
 	reply := func() {
 		p.open--
 		p.Leave(r.now, &seat, 0)
@@ -125,17 +138,17 @@ func (r *run) serve(p *process, q request) {
 		case q.luck < seat.Crowded:
 			reply()
 		case r.Plan <= q.baseline:
-			p.Ahead(seat.Spare)
+			p.Ahead(seat.Place)
 			r.Enhanced += 1.0 / requests
 			reply()
 		default:
-			r.hold(p, q, seat.Spare, reply)
+			r.hold(p, q, seat.Place, reply)
 		}
 	})
 }
 
-func (r *run) hold(p *process, q request, spare int, reply func()) {
-	h, over := &room.Hold{Start: r.now.Add(-q.baseline), Spare: spare}, false
+func (r *run) hold(p *process, q request, place room.Place, reply func()) {
+	h, over := &room.Hold{Start: r.now.Add(-q.baseline), Place: place}, false
 	end := func(as *float64) {
 		if !over {
 			over, *as = true, *as+1.0/requests
