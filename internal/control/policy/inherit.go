@@ -19,12 +19,13 @@ func Costs(saved *pb.PolicyState, own uint64) (costs []*pb.PlanCost) {
 
 func (a *account) parts(own uint64) []*pb.PlanCost {
 	rest := *a
+	rest.poolCosts = slices.Clone(a.poolCosts)
 	for _, part := range a.imported {
 		rest.exchange(part, nil)
 	}
 	return append(slices.Clip(a.imported), &pb.PlanCost{
 		Origin: own, Name: a.name, Version: a.version,
-		CpuSeconds: rest.total.used, DeliveredSeconds: rest.total.delivered, Cost: rest.money, EnhancedReplies: rest.enhancedReplies(),
+		CpuSeconds: rest.total.used, DeliveredSeconds: rest.total.delivered, Cost: rest.money, PoolCosts: rest.savePoolCosts(), EnhancedReplies: rest.enhancedReplies(),
 	})
 }
 
@@ -32,7 +33,8 @@ func (a *account) parts(own uint64) []*pb.PlanCost {
 func (a *account) exchange(out, in *pb.PlanCost) {
 	a.total.used += in.GetCpuSeconds() - out.GetCpuSeconds()
 	a.total.delivered += in.GetDeliveredSeconds() - out.GetDeliveredSeconds()
-	a.money += in.GetCost() - out.GetCost()
+	a.addCost(1, in)
+	a.addCost(-1, out)
 	a.replies += in.GetEnhancedReplies() - out.GetEnhancedReplies()
 }
 
@@ -47,6 +49,9 @@ func (b *Brain) InheritCosts(costs []*pb.PlanCost, own uint64) {
 			a.inherit(c, own)
 			b.accounts = append(b.accounts, a)
 		}
+	}
+	for _, p := range b.plans {
+		p.reprice(b.cfg.Pools)
 	}
 }
 

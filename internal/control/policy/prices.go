@@ -25,6 +25,15 @@ func (a *account) charge(on config.Pool, hours float64) {
 	a.money += hours * a.poolCosts[i].price
 }
 
+// addCost adds or takes away another cluster's part, at this account's prices where it has some.
+func (a *account) addCost(sign float64, part *pb.PlanCost) {
+	a.money += sign * part.GetCost()
+	for _, c := range part.GetPoolCosts() {
+		a.money -= sign * c.CpuHours * c.CostPerHour
+		a.charge(config.Pool{Name: c.Pool, CostPerHour: c.CostPerHour}, sign*c.CpuHours)
+	}
+}
+
 // reprice leaves a pool that is no longer configured at its last price.
 func (p *plan) reprice(pools []config.Pool) {
 	for _, on := range pools {

@@ -2955,7 +2955,8 @@ type PlanCost struct {
 	Cost             float64                `protobuf:"fixed64,5,opt,name=cost,proto3" json:"cost,omitempty"`
 	EnhancedReplies  *uint64                `protobuf:"varint,6,opt,name=enhanced_replies,json=enhancedReplies,proto3,oneof" json:"enhanced_replies,omitempty"`
 	// Stands for that cluster.
-	Origin        uint64 `protobuf:"fixed64,7,opt,name=origin,proto3" json:"origin,omitempty"`
+	Origin        uint64           `protobuf:"fixed64,7,opt,name=origin,proto3" json:"origin,omitempty"`
+	PoolCosts     []*SavedPoolCost `protobuf:"bytes,40,rep,name=pool_costs,json=poolCosts,proto3" json:"pool_costs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3037,6 +3038,13 @@ func (x *PlanCost) GetOrigin() uint64 {
 		return x.Origin
 	}
 	return 0
+}
+
+func (x *PlanCost) GetPoolCosts() []*SavedPoolCost {
+	if x != nil {
+		return x.PoolCosts
+	}
+	return nil
 }
 
 // SavedWithdrawal says that a version of a plan was measured to do harm in a segment.
@@ -3475,7 +3483,7 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\aallowed\x18\x01 \x01(\x01R\aallowed\x12\x18\n" +
 	"\asettled\x18\x02 \x01(\x01R\asettled\x12\x18\n" +
 	"\areached\x18\x03 \x01(\x01R\areached\x12\x14\n" +
-	"\x05harms\x18\x04 \x01(\bR\x05harms\"\xf7\x01\n" +
+	"\x05harms\x18\x04 \x01(\bR\x05harms\"\xad\x02\n" +
 	"\bPlanCost\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12\x1f\n" +
@@ -3484,7 +3492,9 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\x11delivered_seconds\x18\x04 \x01(\x01R\x10deliveredSeconds\x12\x12\n" +
 	"\x04cost\x18\x05 \x01(\x01R\x04cost\x12.\n" +
 	"\x10enhanced_replies\x18\x06 \x01(\x04H\x00R\x0fenhancedReplies\x88\x01\x01\x12\x16\n" +
-	"\x06origin\x18\a \x01(\x06R\x06originB\x13\n" +
+	"\x06origin\x18\a \x01(\x06R\x06origin\x124\n" +
+	"\n" +
+	"pool_costs\x18( \x03(\v2\x15.ebb.v1.SavedPoolCostR\tpoolCostsB\x13\n" +
 	"\x11_enhanced_replies\"\xe9\x01\n" +
 	"\x0fSavedWithdrawal\x12\x18\n" +
 	"\asegment\x18\x01 \x01(\tR\asegment\x12\x12\n" +
@@ -3610,12 +3620,13 @@ var file_ebb_v1_status_proto_depIdxs = []int32{
 	32, // 40: ebb.v1.SavedPlan.imported:type_name -> ebb.v1.PlanCost
 	31, // 41: ebb.v1.SavedPlan.retreat:type_name -> ebb.v1.SavedRetreat
 	30, // 42: ebb.v1.SavedPlan.pool_costs:type_name -> ebb.v1.SavedPoolCost
-	34, // 43: ebb.v1.SavedWithdrawal.guardrails:type_name -> ebb.v1.BrokenGuardrail
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	30, // 43: ebb.v1.PlanCost.pool_costs:type_name -> ebb.v1.SavedPoolCost
+	34, // 44: ebb.v1.SavedWithdrawal.guardrails:type_name -> ebb.v1.BrokenGuardrail
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_status_proto_init() }
