@@ -210,7 +210,9 @@ func (n *Node) run(s session) {
 			if n.diskFailed(cause); errors.Is(cause, syscall.ENOSPC) || errors.Is(cause, syscall.EDQUOT) {
 				n.cfg.discard(snapshotCacheDir, spareCacheDir)
 				if full++; full%(hungTicks/retryTicks) == 0 { // Each look costs a peer a flush.
-					n.dropIfOutdated()
+					if !n.dropExpendable() {
+						n.dropIfOutdated()
+					}
 				}
 			}
 			// Another disk may take its place. And a damaged database needs peers before start-up has dialed them.

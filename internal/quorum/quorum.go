@@ -73,6 +73,9 @@ type Config struct {
 	// WrittenOnce, if set, names keys that have one value for life, and that Load gets only where it
 	// knows them to exist. A database that is damaged there can then load with the help of a peer's.
 	WrittenOnce func(key []byte) bool
+	// Expendable lists keys that one node can do without, in an order in which they can go. A node whose
+	// disk stays too full to open its folder deletes them by itself.
+	Expendable []pebble.KeyRange
 	// RetainBytes is how much log is kept for nodes that fall behind. A node
 	// further behind gets a snapshot. Zero means 128 MiB, or 1/128 of a disk under 16 GiB.
 	RetainBytes int64

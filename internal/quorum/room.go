@@ -56,6 +56,24 @@ func (n *Node) dropIdentity() error {
 	return nil
 }
 
+// dropExpendable deletes those keys from a closed folder that has filled its disk, and reports whether there were any.
+// The room to note that in comes from the log that the database already covers.
+func (n *Node) dropExpendable() bool {
+	if len(n.cfg.Expendable) == 0 || n.damage.Load() != nil || n.anchor.lock == nil {
+		return false
+	}
+	db := n.cfg.storeConfig(nil)
+	index, found, err := db.Survey(n.cfg.Expendable)
+	if err != nil || !found {
+		return false
+	}
+	if err = raftlog.CompactClosed(n.cfg.FS, n.cfg.path(logDir), index); err == nil {
+		err = db.Excise(n.closing, n.cfg.Expendable)
+	}
+	n.cfg.Logger.Warn("the disk is full: deleting what can be made again", "error", err)
+	return err == nil
+}
+
 // dropIfOutdated empties a closed folder that has filled its disk, once the group's database is clearly smaller.
 // Such a node has no room to apply the deletions that made it so.
 func (n *Node) dropIfOutdated() {

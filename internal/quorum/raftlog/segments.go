@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -65,6 +66,40 @@ func Open(fs vfs.FS, dir string, segmentSize int64) (*Log, error) {
 		return nil, errors.Join(err, l.Close())
 	}
 	return l, nil
+}
+
+// CompactClosed is Compact for a log that there is no room to open. It keeps the last segment that has a frame.
+func CompactClosed(fs vfs.FS, dir string, index uint64) error {
+	names, err := fs.List(dir)
+	if err != nil {
+		return err
+	}
+	slices.Sort(names)
+	var covered string
+	for _, name := range names {
+		if !strings.HasSuffix(name, segmentSuffix) {
+			continue
+		}
+		path := fs.PathJoin(dir, name)
+		data, err := ReadFile(fs, path)
+		var frames, highest uint64
+		if err := errors.Join(err, scanFrames(data, func(f *pb.QuorumFrame, _ int64, _ int) error {
+			frames, highest = frames+1, max(highest, f.PrevIndex+uint64(len(f.Entries)))
+			return nil
+		})); err != nil || frames == 0 {
+			return err
+		}
+		// A segment's only frame may not have been synced, and then the one before it has the hard state.
+		if covered != "" && (frames > 1 || name != names[len(names)-1]) {
+			if err := errors.Join(fs.Remove(covered), SyncDir(fs, dir)); err != nil {
+				return err
+			}
+		}
+		if covered = path; highest > index {
+			break
+		}
+	}
+	return nil
 }
 
 // dropRewritten deletes the segment before the newest, whose only frame the newest

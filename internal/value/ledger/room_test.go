@@ -119,3 +119,18 @@ func TestABackupByVersion03HasTheKeptTallies(t *testing.T) {
 		t.Errorf("it has %d pieces of tallies, and says %d", pieces, stated)
 	}
 }
+
+func TestANodeThatTalliesHaveLeftNoByteComesBack(t *testing.T) {
+	slowtest.Sweep(t)
+	t.Parallel()
+	c, disk := onSmallDisk(t)
+	c.sendLightDays()
+	eventually(t, "all is tallied", c.hosts[0].node.allTallied)
+	want := c.read(0)
+	c.powerOff(0)
+	must(0, disk.Remove("ledger/"+ballastFile))
+	disk.leave(0)
+	c.start(0)
+	eventually(t, "it leads again", func() bool { return c.hosts[0].node.leadership().IsSelf })
+	c.requireEverywhere(want)
+}

@@ -23,6 +23,14 @@ var (
 	hourlyTables = []table{tableHeads, tableTallies, tableFiled, tableDayHeads, tableDays}
 )
 
+// expendable is what a node sheds by itself if it has no room to log a step. Each table goes before those that it vouches for.
+func expendable() (ranges []pebble.KeyRange) {
+	for _, t := range slices.Concat([]table{tableTallied, tableFineReach}, indexTables, hourlyTables) {
+		ranges = append(ranges, pebble.KeyRange{Start: t.key(), End: t.end()})
+	}
+	return ranges
+}
+
 func isShedStep(cursor []byte) bool { return len(cursor) == 2 && cursor[0] == shedStep }
 
 func (s *store) shed(batch *pebble.Batch, hoursToo bool) error {
