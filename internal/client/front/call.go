@@ -156,7 +156,9 @@ func (v *visitor) race(ctx context.Context, c *call, baseline watch, resting boo
 		clear(plans)
 	}
 	defer context.AfterFunc(ctx, c.dropBody)() // Baseline may be long in coming.
-	ctx = client.WithVeto(client.WithPlanned(ctx, &c.planned), func(within time.Duration) bool { return baseline(within) != whole })
+	ctx = client.WithVeto(client.WithPlanned(ctx, &c.planned), func(within time.Duration) bool {
+		return baseline(within) != whole || c.baselineSize(context.Background()).tight
+	})
 	res, _ := ebb.Do(ctx, v.Client, req, func(context.Context) (*answer, error) {
 		baseline(0)
 		patience := endWait

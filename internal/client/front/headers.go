@@ -45,38 +45,6 @@ func labelsOf(res ebb.Result[*answer]) []label {
 	return labels
 }
 
-func addLabels(header http.Header, labels []label) {
-	for _, l := range fitting(labels, header, maxFieldBytes) {
-		header.Set(l.name, l.value)
-	}
-}
-
-// fitting leaves out the labels that would take a head past what nginx or the caller takes, since the request would then fail.
-// A head that is past a limit already shows that the limit does not apply, or fails anyway.
-func fitting(labels []label, head http.Header, fieldBytes int) []label {
-	for _, limit := range []struct{ bytes, perField int }{{maxHeadText, textPerField}, {fieldBytes, hpackPerField}} {
-		room := limit.bytes - sizeOf(head, limit.perField)
-		for i := 0; i < len(labels) && room >= 0; i++ {
-			if room -= len(labels[i].name) + len(labels[i].value) + limit.perField; room < framingText {
-				labels = labels[:i]
-			}
-		}
-	}
-	return labels
-}
-
-// What HTTP/1 and HTTP/2 count for a field, beside its name and value.
-const textPerField, hpackPerField = 4, 32
-
-func sizeOf(header http.Header, perField int) (size int) {
-	for name, values := range header {
-		for _, value := range values {
-			size += len(name) + len(value) + perField
-		}
-	}
-	return size
-}
-
 // ascii escapes what gRPC's metadata cannot carry.
 func ascii(text string) string {
 	quoted := strconv.QuoteToASCII(text)

@@ -62,10 +62,10 @@ func (h *http2Pair) hold(s *stream, p *piece) {
 		return
 	}
 	if len(s.queue) == 0 {
-		s.headSize = sizeOf(headerOf(p.fields), textPerField)
+		s.head = headerOf(p.fields)
 	}
 	if before != whole && s.heard == whole {
-		if s.call.noteWhole(answerSize{s.headSize, int(s.held)}); !s.call.isGRPC() {
+		if s.call.noteWhole(s.call.measure(s.head, int(s.held))); !s.call.isGRPC() {
 			h.limitSilence(s)
 		}
 	}

@@ -62,7 +62,7 @@ func (x *exchange) add(piece []byte, ending error) error {
 		x.held = takeBytes(int(x.head.length))
 	}
 	if x.held = append(x.held, piece...); errors.Is(ending, io.EOF) {
-		x.call.noteWhole(answerSize{sizeOf(x.head.header, textPerField), len(x.held)})
+		x.call.noteWhole(x.call.measure(x.head.header, len(x.held)))
 		x.report(x.call.ending(x.head.trailer.Get("Grpc-Status")))
 	} else if ending != nil {
 		x.report(failed)
@@ -135,7 +135,7 @@ func (x *exchange) headFor(m *http1Message) *bytes.Buffer {
 	header := without(m.header, func(name string) bool {
 		return name == "Connection" || name == "Keep-Alive" || old && name == "Transfer-Encoding" || x.call != nil && isEbbHeader(name)
 	})
-	addLabels(header, x.verdict.labels)
+	x.verdict.addLabels(header)
 	if x.chunked = m.length < 0 && !old; x.chunked && m.chunks == nil {
 		header.Add("Transfer-Encoding", "chunked")
 	}

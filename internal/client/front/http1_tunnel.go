@@ -3,6 +3,7 @@ package front
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -39,7 +40,7 @@ func (h *http1) tunnel(r *http1Message) {
 	defer up.Wait()
 	up.Go(func() {
 		_, _ = requestHead(r, h.Backend, without(r.header, isEbbHeader)).WriteTo(backend)
-		_, err := io.Copy(backend, io.LimitReader(h.in, r.length))
+		err := passBody(backend, r)
 		if err == nil {
 			_, err = io.Copy(&untilGranted{to: backend, granted: granted}, h.in)
 		}
@@ -57,6 +58,20 @@ func (h *http1) tunnel(r *http1Message) {
 	}
 	h.caller.passLast(err)
 	h.inHand.Close()
+}
+
+func passBody(to io.Writer, r *http1Message) error {
+	var trailer http.Header
+	for buffer := make([]byte, socketRoom); trailer == nil; {
+		n, err := r.Read(buffer)
+		if errors.Is(err, io.EOF) {
+			trailer, err = without(r.trailer, isEbbHeader), nil
+		}
+		if err = cmp.Or(writeBody(to, new(bytes.Buffer), buffer[:n], r.length == inChunks, trailer), err); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // untilGranted passes on the bytes that a caller sends ahead of an upgrade's answer, since the backend may be waiting for
@@ -108,7 +123,7 @@ func (h *http1) passDeclined(in *bufio.Reader, r *http1Message) error {
 	resp.Header.Del("Connection")
 	if h.newCall(r.method, r.host, r.target) != nil {
 		resp.Header = without(resp.Header, isEbbHeader)
-		addLabels(resp.Header, passed(errUpgrade).labels)
+		passed(errUpgrade).addLabels(resp.Header)
 	}
 	return resp.Write(h.caller)
 }

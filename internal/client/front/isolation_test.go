@@ -175,7 +175,7 @@ func TestNoHeadIsTooLargeForNginxUnlessBaselinesOwnIs(t *testing.T) {
 		for _, c := range []struct {
 			baseline, plan int
 			want           string
-		}{{0, 3 << 10, "heavy:"}, {0, 5 << 10, "light:"}, {3960, 3960, "light:"}, {6 << 10, 5 << 10, "heavy:"}} {
+		}{{0, 3 << 10, "heavy:"}, {0, 5 << 10, "light:"}, {3960, 3960, "light:"}, {3800, 0, "light:"}, {4100, 3960, "heavy:"}, {6 << 10, 5 << 10, "heavy:"}} {
 			_, addr := startFront(t, serveHTTP(t, func(w http.ResponseWriter, _ *http.Request) {
 				w.Header().Set("Why", strings.Repeat("a", c.baseline))
 				_, _ = io.WriteString(w, "light:")
@@ -186,6 +186,9 @@ func TestNoHeadIsTooLargeForNginxUnlessBaselinesOwnIs(t *testing.T) {
 			h, got := post(t, client, addr+"/predict", nil)
 			if size := len("HTTP/1.1 200 OK\r\n\r\n") + sizeOf(h, textPerField); got != c.want || size > 4<<10 && c.baseline < 4<<10 {
 				t.Errorf("for %+v came %q, with a head of %d bytes", c, got, size)
+			}
+			if got == "heavy:" && (h.Get(labelHeader) != "enhanced" || h.Get(planHeader) == "") {
+				t.Errorf("for %+v the plan's answer lacks a label", c)
 			}
 		}
 	})

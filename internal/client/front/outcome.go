@@ -67,7 +67,7 @@ const (
 	// The front's own labels and framing need some of each.
 	labelBytes, labelFields = 1 << 10, 10
 	// nginx takes a head of one page, as HTTP/1 writes it. A plan's leaves room for the labels, and any for its first line and framing.
-	maxHeadText, labelText, framingText = 4 << 10, 640, 96
+	maxHeadText, labelText, framingText = 4 << 10, 512, 72
 )
 
 // answer is a plan's whole answer.
@@ -78,7 +78,15 @@ type answer struct {
 }
 
 // answerSize is the length of an answer's header in HTTP/1, and of its body.
-type answerSize struct{ head, body int }
+type answerSize struct {
+	head, body int
+	tight      bool // see tightness
+}
+
+func (c *call) measure(head http.Header, body int) answerSize {
+	_, _, tight := tightness(head, c.fieldBytes)
+	return answerSize{sizeOf(head, textPerField), body, tight}
+}
 
 // noteWhole takes the size of baseline's answer, once that has ended.
 func (c *call) noteWhole(size answerSize) {

@@ -32,8 +32,8 @@ type stream struct {
 	silence  *time.Timer // see limitSilence
 	// held is the data that has come in the race, and advanced the window that the backend has had ahead of the caller's.
 	held, advanced int64
-	headSize       int
-	verdict        verdict // its labels are cleared once they are sent
+	head           http.Header // baseline's
+	verdict        verdict     // its labels are cleared once they are sent
 }
 
 type streamState int
@@ -185,7 +185,7 @@ func (s *stream) labelled(fields []hpack.HeaderField, fieldBytes int) []hpack.He
 		return fields
 	}
 	fields = withoutEbbFields(fields)
-	for _, l := range fitting(s.verdict.labels, headerOf(fields), fieldBytes) {
+	for _, l := range s.verdict.labelsFor(headerOf(fields), fieldBytes) {
 		// Each token is new, and would only push useful fields out of the table.
 		fields = append(fields, hpack.HeaderField{Name: strings.ToLower(l.name), Value: l.value, Sensitive: l.name == tokenHeader})
 	}

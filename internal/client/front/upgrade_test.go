@@ -116,3 +116,10 @@ func TestAnOfferOfTLSCostsNoPlan(t *testing.T) {
 	_, _ = io.WriteString(w.server, lightAnswer)
 	w.wantKept(t, "heavy:")
 }
+
+func TestTheBodyOfARequestForAnUpgradeWaitsForNothing(t *testing.T) {
+	for _, body := range []string{"Content-Length: 9\r\nUpgrade: a\r\n\r\n HTTP/1.1", "Transfer-Encoding: chunked\r\nUpgrade: a\r\n\r\n9\r\n HTTP/1.1\r\n0\r\n\r\n"} {
+		request := "POST / HTTP/1.1\r\nHost: a\r\n" + body
+		connect(t, nil, request).expect(t, request)
+	}
+}

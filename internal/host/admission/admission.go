@@ -18,7 +18,7 @@ import (
 const (
 	// LeastPatience is the shortest time after which a waiting call is let in even though no slot has come free.
 	LeastPatience = time.Second
-	// A probe waits probePatience for a slot, and needs none once no call has been answered for probeAnywayAfter.
+	// A probe waits probePatience for a slot, and needs none once there has been none for probeAnywayAfter.
 	probePatience, probeAnywayAfter = 250 * time.Millisecond, 2 * time.Second
 	roomPoll                        = time.Millisecond
 )
@@ -37,15 +37,17 @@ type Slots struct {
 	own, prompt, delayed int
 	waiting              []*Call
 	// silent counts baseline's streams that are open and idle.
-	silent   int
-	answered time.Time // when a baseline call last was
-	doubts   doubts
+	silent int
+	// roomy is whether the server has shown that those keep no slots, which counts unless it has ever refused a call.
+	roomy, refuses bool
+	doubts         doubts
 	// entries counts Ebb's own calls. Those up to writtenOff are no longer in own, since a call has waited for them in vain.
 	entries, writtenOff uint64
 	// connected counts baseline's connections.
 	connected   int
 	connections connectionLimit
-	probing     bool // a probe is about to go in
+	probing     chan func() // takes the slot of a probe that waits for one
+	probed      time.Time
 }
 
 // New returns the Slots of a server that is said to take so many calls. slowest, if not nil, returns how long a call of extra work may take.
@@ -62,7 +64,7 @@ func (s *Slots) Extra(ctx context.Context) (leave func(), err error) {
 	}
 	for {
 		s.change(func() {
-			if s.usedLocked() < s.limit && len(s.waiting)+s.delayed == 0 && !s.probing && s.connections.allows(time.Now(), s.connected+s.own+1) {
+			if s.usedLocked() < s.limit && len(s.waiting)+s.delayed == 0 && s.probing == nil && s.connections.allows(time.Now(), s.connected+s.own+1) {
 				leave = s.enterLocked()
 			}
 		})
@@ -75,32 +77,61 @@ func (s *Slots) Extra(ctx context.Context) (leave func(), err error) {
 	}
 }
 
-// Probe takes a slot for a health probe, ahead of extra work. It fails if none comes free soon, since the probe could overtake
-// a call that has been let in. But a full server that has stopped answering is probed, or it would never be found to hang.
+// Probe takes the next free slot for a health probe. It fails if none comes soon, since the probe could overtake a call
+// that has been let in. But a server that stays full is probed now and then, since a sick one often is.
 func (s *Slots) Probe() (leave func(), ok bool) {
 	if s == nil {
 		return func() {}, true
 	}
-	for began, patient := time.Now(), true; patient; time.Sleep(roomPoll) {
-		patient = time.Since(began) < probePatience
-		s.change(func() {
-			hasSlot := !s.isFullLocked() || time.Since(s.answered) > probeAnywayAfter
-			crowds := s.own > 0 && s.connections.exceededBy(s.connected+s.own+1)
-			if ok = hasSlot && (!crowds || !patient); ok {
-				leave = s.enterLocked()
-			}
-			s.probing = patient && !ok
-		})
-		if ok {
-			break
+	turn := make(chan func(), 1)
+	s.change(func() { s.probing = turn })
+	select {
+	case leave = <-turn:
+		return leave, true
+	case <-time.After(probePatience):
+	}
+	s.change(func() {
+		if s.probing = nil; len(turn) > 0 {
+			leave = <-turn
+		} else if !s.isFullLocked() || time.Since(s.probed) > probeAnywayAfter {
+			leave, s.probed = s.enterLocked(), time.Now()
+		}
+	})
+	return leave, leave != nil
+}
+
+// Trial is for a call of extra work that has its slot. If the server runs it beside more calls and
+// silent streams than it has slots, those streams hold none.
+func (s *Slots) Trial() (ran func()) {
+	beyond := false
+	if s != nil {
+		s.change(func() { beyond = s.silent > 0 && s.usedLocked()+s.silent > s.limit })
+	}
+	return func() {
+		if beyond {
+			s.change(func() { s.roomy = true })
 		}
 	}
-	return leave, ok
+}
+
+// NoteRefusal is for a call of extra work that the server has refused.
+func (s *Slots) NoteRefusal() {
+	if s != nil {
+		s.change(func() { s.refuses = true })
+	}
+}
+
+// keptLocked is how many slots silent streams may be keeping.
+func (s *Slots) keptLocked() int {
+	if s.roomy && !s.refuses {
+		return 0
+	}
+	return s.silent
 }
 
 // isFullLocked reports whether the server has no slot left, or has none if silent streams keep theirs, as they may.
 func (s *Slots) isFullLocked() bool {
-	return s.usedLocked() >= s.limit || s.usedLocked()+s.silent >= s.limit && s.prompt+s.silent <= s.limit
+	return s.usedLocked() >= s.limit || s.usedLocked()+s.keptLocked() >= s.limit && s.prompt+s.keptLocked() <= s.limit
 }
 
 // displacesLocked reports whether a call behind so many others finds no slot, and would have found one without Ebb.
@@ -108,7 +139,7 @@ func (s *Slots) isFullLocked() bool {
 // Whether a silent stream keeps its slot depends on the server, so the call waits if either is so.
 func (s *Slots) displacesLocked(ahead int) bool {
 	displaced := func(others int) bool { return s.usedLocked()+others >= s.limit && s.prompt+others < s.limit }
-	return displaced(ahead) || displaced(ahead+s.silent)
+	return displaced(ahead) || displaced(ahead+s.keptLocked())
 }
 
 func (s *Slots) enterLocked() (leave func()) {
@@ -144,4 +175,8 @@ func (s *Slots) change(update func()) {
 		}
 		return c.state != waiting
 	})
+	if s.probing != nil && !s.isFullLocked() && (s.own == 0 || !s.connections.exceededBy(s.connected+s.own+1)) {
+		s.probing <- s.enterLocked()
+		s.probing, s.probed = nil, time.Now()
+	}
 }

@@ -24,6 +24,7 @@ type Call struct {
 	letIn chan struct{} // closed when it stops waiting
 	// As it went in: the calls in the server, those of them that were Ebb's own, and those that were prompt.
 	ahead, ownAhead, promptAhead int
+	silentAhead                  int
 }
 
 // Baseline counts a call that has arrived. It must Wait before it goes to the server, and End afterwards.
@@ -52,7 +53,7 @@ func (c *Call) enterLocked(as state) {
 	s := c.slots
 	c.leaveLocked()
 	c.state, c.ahead, c.ownAhead, c.promptAhead = as, s.usedLocked(), s.own, s.prompt
-	if as == prompt {
+	if c.silentAhead = s.silent; as == prompt {
 		s.prompt++
 	} else {
 		s.delayed++
@@ -118,7 +119,7 @@ func (c *Call) Wait(ctx context.Context) {
 // One that has taken over twice as many calls has refused for another reason.
 func (c *Call) Refused() {
 	c.end(func(s *Slots) {
-		if (c.state == prompt || c.state == delayed) && c.ownAhead > 0 {
+		if s.refuses = true; (c.state == prompt || c.state == delayed) && c.ownAhead > 0 {
 			s.limit = min(s.limit, max(c.ahead, s.accepted/2))
 		}
 	})
@@ -133,7 +134,7 @@ const enoughDoubts = 4
 // MaybeRefused is Refused for an answer that applications also give for reasons of their own. Those come however full the server is.
 func (c *Call) MaybeRefused() {
 	c.end(func(s *Slots) {
-		if c.ownAhead == 0 {
+		if s.refuses = true; c.ownAhead == 0 {
 			s.doubts = doubts{}
 		} else if s.doubts = (doubts{s.doubts.count + 1, max(s.doubts.ahead, c.ahead)}); s.doubts.count == enoughDoubts {
 			s.limit, s.doubts = min(s.limit, max(s.doubts.ahead, s.accepted)), doubts{}
@@ -147,7 +148,8 @@ func (c *Call) Answered() {
 		if c.ahead >= s.doubts.ahead {
 			s.doubts = doubts{}
 		}
-		if s.answered = time.Now(); c.state == prompt && c.ahead == c.promptAhead {
+		s.roomy = s.roomy || c.silentAhead > 0 && c.ahead+c.silentAhead >= s.limit
+		if c.state == prompt && c.ahead == c.promptAhead {
 			s.accepted = max(s.accepted, c.ahead+1)
 			s.limit = min(max(s.limit, c.ahead+1), s.declared)
 		}

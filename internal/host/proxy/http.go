@@ -105,8 +105,10 @@ func (b *httpBackend) exchangeOn(conn net.Conn, r *http.Request) (answer, error)
 		return answer{}, err
 	}
 	defer resp.Body.Close()
-	if conduit.IsRefusal(resp.StatusCode) && resp.Close {
-		b.slots.TurnedAway()
+	if conduit.IsRefusal(resp.StatusCode) {
+		if b.slots.NoteRefusal(); resp.Close {
+			b.slots.TurnedAway()
+		}
 	}
 	if resp.StatusCode == http.StatusSwitchingProtocols { // Its body would not end with the context.
 		return answer{}, errSwitched

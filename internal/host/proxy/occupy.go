@@ -38,6 +38,7 @@ func (p *Proxy) occupy(ctx context.Context, warmup bool, call func(ctx context.C
 	if err != nil {
 		return errNoSlot
 	}
+	ran := p.slots.Trial()
 	p.extra.Add(1)
 	defer p.extra.Add(-1)
 	ctx, hangUp := context.WithCancel(context.WithoutCancel(ctx))
@@ -53,7 +54,9 @@ func (p *Proxy) occupy(ctx context.Context, warmup bool, call func(ctx context.C
 	for _, limit := range []time.Duration{p.overdue(), p.cfg.Timeout} {
 		select {
 		case err := <-done:
-			note.remove()
+			if note.remove(); err == nil {
+				ran()
+			}
 			p.answered(time.Since(began))
 			return err
 		case <-time.After(time.Until(began.Add(limit))):
@@ -92,7 +95,7 @@ func (p *Proxy) isShared() bool { return p.baseline != nil || p.cfg.Gate.KeepFre
 // loads would otherwise leave the proxy no slot to become ready with.
 func (p *Proxy) isUnused() bool {
 	if p.baseline == nil {
-		return !p.isShared() && !p.watcher.wasOffered()
+		return !p.isShared() && !p.watcher.wasWarm()
 	}
 	return !p.watcher.wasReady() && p.baseline.calls.Working() == 0 && p.gate.Stats().BaselineCalls == 0
 }

@@ -126,3 +126,40 @@ func TestBaselineThatBypassesTheProxyIsNotKeptAwayByAHungWarmUp(t *testing.T) {
 		t.Errorf("extra work is offered: %v, with room for %d", p.watcher.offering(), p.room())
 	}
 }
+
+func TestAReplicasWarmUpsMayBeDroppedAtEachStartOfItsBackend(t *testing.T) {
+	p, h := hangingProxy(t, 0)
+	defer close(h.answer)
+	var health error
+	p.watcher.probe = func(context.Context) error { return health }
+	p.watcher.warm = func(context.Context) error { return nil }
+	p.watcher.examine(t.Context())
+	eventually(t, "readiness", p.Ready)
+	if err := p.warmUp(t.Context()); !errors.Is(err, errHeld) || (<-h.calls).Err() != nil {
+		t.Errorf("in a warm backend: %v", err)
+	}
+	health = errors.New("connection refused")
+	p.watcher.examine(t.Context())
+	if err := p.warmUp(t.Context()); errors.Is(err, errHeld) || (<-h.calls).Err() == nil {
+		t.Errorf("after a restart: %v", err)
+	}
+}
+
+func TestSilentStreamsDelayNoCallOnceExtraWorkHasRunBeyondThem(t *testing.T) {
+	p, _ := hangingProxy(t, 2, func(cfg *Config) { cfg.Baseline, cfg.Timeout = "127.0.0.1:0", time.Hour })
+	for range 3 {
+		p.slots.Baseline().Rest()
+	}
+	_, _ = p.slots.Extra(t.Context())
+	if err := p.guard(t.Context(), func(context.Context) error { return nil }); err != nil {
+		t.Fatal(err)
+	}
+	call := p.slots.Baseline()
+	if call.MustWait() {
+		t.Error("a call waits though the backend has room")
+	}
+	call.End()
+	if p.slots.NoteRefusal(); !p.slots.Baseline().MustWait() {
+		t.Error("a backend that refuses is still trusted to have room")
+	}
+}

@@ -152,9 +152,10 @@ func TestABackendThatIsFullBelowItsSlotsRefusesNoBaseline(t *testing.T) {
 	t.Error("the limit is gone: make this an ordinary test, and change the documents")
 }
 
-func TestAFullBackendThatIsAnsweringIsNotProbed(t *testing.T) {
+func TestAFullBackendIsProbedOnlyNowAndThen(t *testing.T) {
 	t.Parallel()
 	r := startRefusing(t, 2, false)
+	began := time.Now()
 	r.watcher.examine(t.Context())
 	eventually(t, "the warm-up", func() bool { return r.inside.Load() == 1 })
 	r.release <- struct{}{}
@@ -162,15 +163,13 @@ func TestAFullBackendThatIsAnsweringIsNotProbed(t *testing.T) {
 	for range 2 {
 		r.slots.Baseline().Wait(t.Context())
 	}
-	began := time.Now()
-	r.slots.Baseline().Answered()
 	if err := r.probe(t.Context()); !errors.Is(err, errUnprobed) && time.Since(began) < 2*time.Second {
 		t.Errorf("the probe went in: %v", err)
 	}
 	if r.watcher.examine(t.Context()); !r.Ready() {
 		t.Error("a probe that was left out counts as failed")
 	}
-	eventually(t, "a probe of a backend that has stopped answering", func() bool { return r.probe(t.Context()) == nil })
+	eventually(t, "a probe of a backend that stays full", func() bool { r.slots.Baseline().Answered(); return r.probe(t.Context()) == nil })
 }
 
 func TestAStreamThatHasPausedStillCountsTowardAFullBackend(t *testing.T) {

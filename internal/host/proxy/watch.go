@@ -20,7 +20,7 @@ const (
 	failureStands = time.Minute
 )
 
-// errUnprobed is a probe that was left out, since the backend is full and is answering baseline.
+// errUnprobed is a probe that was left out, since the backend is full.
 var errUnprobed = errors.New("the backend has no slot for a probe")
 
 // valve is the part of a gate that the watcher turns.
@@ -48,6 +48,7 @@ type watcher struct {
 	leaving   bool   // the notice is for good
 	crowded   bool   // extra work has kept too much of baseline waiting
 	announced bool   // the valve has been opened at least once
+	warmed    bool   // the backend has been, and cannot have restarted since
 	excused   bool   // a warm-up could not go on
 	complaint string // the last failure logged
 	// failed is when a warm-up last failed. It stays zero if the excuse came first, or a wrong
@@ -79,6 +80,7 @@ func (w *watcher) run(ctx context.Context) {
 func (w *watcher) examine(ctx context.Context) {
 	probing, cancel := context.WithTimeout(ctx, probeTimeout)
 	err := w.probe(probing)
+	timedOut := probing.Err() != nil
 	cancel()
 	if ctx.Err() != nil || errors.Is(err, errUnprobed) {
 		return
@@ -86,6 +88,7 @@ func (w *watcher) examine(ctx context.Context) {
 	w.change(0, func() {
 		switch w.alive = err == nil; {
 		case err != nil:
+			w.warmed = w.warmed && timedOut
 			w.condemnLocked(err)
 		case !w.healthy && w.spoil == nil:
 			var warming context.Context
@@ -108,7 +111,7 @@ func (w *watcher) warmUp(ctx context.Context) {
 			}
 		default:
 			w.log.Info("the backend is ready")
-			w.healthy, w.complaint = true, ""
+			w.healthy, w.warmed, w.complaint = true, true, ""
 		}
 		w.spoil()
 		w.spoil = nil
@@ -189,10 +192,10 @@ func (w *watcher) serving() bool {
 	return w.alive && (w.announced || w.excused) && !w.reclaimed
 }
 
-func (w *watcher) wasOffered() bool {
+func (w *watcher) wasWarm() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.announced
+	return w.warmed
 }
 
 func (w *watcher) wasReady() bool {
