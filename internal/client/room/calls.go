@@ -9,10 +9,10 @@ import (
 
 const (
 	// A call follows one with the same context, start or trace that ended within callsApart, or with the same user within userApart.
-	callsApart, userApart = 250 * time.Millisecond, 20 * time.Millisecond
+	callsApart, userApart = 250 * time.Millisecond, 100 * time.Millisecond
 	// What over mostCalls have had in common is no one request's, as with a server's own context or the user "anonymous".
 	// A user's are counted anew after a pause of userReturns.
-	mostCalls, userReturns = 128, time.Second
+	mostCalls, userReturns = 128, 5 * time.Second
 	// A call is expected to be followed if over followedShare of those at its place in a request lately were. Later places count as lastPlace.
 	followedShare, lastPlace = 0.25, 7
 	// The latest mostTraces signs are kept, or up to twice as many, and what is known of mostPlaces.

@@ -22,7 +22,7 @@ func TestARequestsCallsAreToldOfEachOther(t *testing.T) {
 		want  [3]told
 	}{
 		"a context":            {func(int) Signs { return Signs{Context: make(chan struct{})} }, inARow},
-		"a user":               {func(n int) Signs { return Signs{User: fmt.Sprint(n % 20)} }, inARow},
+		"a user":               {func(n int) Signs { return Signs{User: fmt.Sprint(n % 100)} }, inARow},
 		"a trace":              {func(n int) Signs { return Signs{Trace: fmt.Sprint(n)} }, inARow},
 		"a start":              {func(n int) Signs { return Signs{Start: int64(n + 1), User: fmt.Sprint(n)} }, [3]told{{true, 0, 0}, {true, ms, ms}, {false, 2 * ms, 2 * ms}}},
 		"nothing":              {func(int) Signs { return Signs{} }, alone},
@@ -57,4 +57,14 @@ func TestAHoldBeforeOtherWorkIsBoundedToo(t *testing.T) {
 		close(request) // after as long again
 	}
 	knownbug.Shows(t, !seat.Partial, "a call that other work follows may be held until its cutoff")
+}
+
+func TestAUsersCallsAreLinkedAcrossOtherWork(t *testing.T) {
+	var r Room
+	first, _ := r.Enter(1, 1, "retrieve", Signs{User: "u"})
+	r.Leave(2, &first, 0)
+	later := mono.Time(80 * time.Millisecond)
+	if second, _ := r.Enter(later, later, "rank", Signs{User: "u"}); !second.Partial {
+		t.Error("the second call may be held in full")
+	}
 }
