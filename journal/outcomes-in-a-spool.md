@@ -18,6 +18,8 @@ A wait lasts 50 ms at most, and after one that ran out nobody waits until that w
 
 The first version always waited its 1 ms. Beside a Python thread that computes, that gave up the interpreter for 5.4 ms in every `record`.
 
+It also gave an exit just one try of 0.1 s. A tester, which is a model, showed that a job then left 25,000 of 30,000 outcomes in a spool that may end with it. So an exit sends a backlog for as long as that is taken, and posts the rest without awaiting an answer. Those stay in the file too.
+
 A process has one locked file. It is written anew when most of it has been answered, and deleted when all has. Taking other processes' files into one's own was rejected: each recycled worker would copy the whole backlog.
 
 ## Cost

@@ -6,8 +6,10 @@
 
 **Cause:** A task that a plan starts is the plan's, so its read awaited a turn and ended with the plan.
 
-**Fix:** Every way of awaiting a task adds a callback, so Ebb sees a shield, and sees baseline join. Such a task's read still asks for its turn, but stops waiting when baseline joins, and is made even if refused. The plan fails instead. A task that the plan never awaited, such as a batcher, reads as baseline once the plan is over.
+**Fix:** Every way of awaiting a task adds a callback, so Ebb sees a shield, and sees baseline join. Such a task's read still asks for its turn, but stops waiting when baseline joins, and is made even if refused. The plan fails instead. A task that the plan never awaited, such as a batcher, goes on reading once the plan is over.
 
-One gap is left: a batcher's read that is awaiting its turn as the plan ends. Nothing tells it from a task that the plan had yet to await, and making all of those would flood a store just when it is slow. Unlike Go's, these reads are not rationed to 1% of starts.
+The first version gave every such read baseline's connections, and a tester showed a plan's shielded reads using them all up. A read now has those only once baseline has joined, or a second past the cutoff.
+
+One gap is left: a batcher's read that is refused its turn while the plan runs, or is awaiting it as the plan ends. Nothing tells it from a task that the plan had yet to await, and making all of those would flood a store just when it is slow. Unlike Go's, these reads are not rationed to 1% of starts.
 
 **Tests:** `test_a_read_that_baseline_shares_neither_waits_for_ebb_nor_gets_its_error`, `test_a_batcher_that_a_plan_has_started_goes_on_reading_for_baseline` and `test_commands_that_baseline_shares_are_made_after_their_plan_has_ended`. `test_a_batchers_read_that_is_refused_while_its_plan_runs_is_made` is expected to fail.

@@ -211,6 +211,29 @@ def test_an_agent_that_restarts_gets_the_outcomes_of_a_process_that_ended_meanwh
     assert set(agent.tokens) == {"last"} and not any(spool.iterdir())
 
 
+def test_an_exit_sends_a_backlog_for_as_long_as_the_ledger_takes_it(ledger, spool):
+    code = f"""if True:
+        import ebb, sys
+        ebb.outcomes._sender._STALL = ebb.outcomes._sender._BACKLOG_AT_EXIT = {PATIENCE}
+        ebb.outcomes._sender._GATHER = ebb.outcomes._sender._EARN_A_BATCH = 100_000
+        ebb.outcomes._spool._MOST_CREDIT = 0
+        client = ebb.aio.Client(sys.argv[1])
+        for token in range(100_000):
+            client.record(str(token), 1)
+    """
+    subprocess.run([sys.executable, "-c", code, ledger.url.removeprefix("http://")], check=True)
+    until(lambda: len(set(ledger.tokens)) == 100_000)
+
+
+def test_an_exit_posts_what_waits_behind_an_unanswered_batch(agent):
+    code = "import ebb, sys; c = ebb.aio.Client(sys.argv[1]); c.record('first', 1); input(); c.record('last', 1)"
+    with subprocess.Popen([sys.executable, "-c", code, agent.address], stdin=subprocess.PIPE) as process:
+        agent.sockets.append(agent.listener.accept()[0])
+        process.communicate(b"\n")
+    with agent.listener.accept()[0] as conn, conn.makefile("rb") as sent:
+        assert b'"last"' in sent.read()
+
+
 def until(done):
     give_up = time.monotonic() + PATIENCE
     while not done():

@@ -99,6 +99,24 @@ def test_commands_that_baseline_shares_are_made_after_their_plan_has_ended(agent
     assert asyncio.run(main()) == [b"a", b"b", b"only shared"]
 
 
+def test_a_shielded_command_that_baseline_has_not_joined_uses_the_plans_connections(agent, meanwhile, options):
+    names = iter(["baseline", "plans"])
+    store = ebb.redis.store("features", lambda: redis.asyncio.Redis(client_name=next(names), **options))
+
+    async def main():
+        used = asyncio.Future()
+
+        async def plan():
+            used.set_result(await asyncio.shield(store.client_getname()))
+
+        async with ebb.aio.Client(agent.address) as client, store:
+            await client.wait_for_agent(PATIENCE)
+            return (await client.do(ebb.Request(), lambda: used, {"heavy": plan})).value
+
+    meanwhile(lambda: (agent.accept(), agent.start_plan(max_wait=0.001), agent.expect(_wire.WORKED)))
+    assert asyncio.run(main()) in ("plans", b"plans")
+
+
 def test_a_subscription_fails_a_plan_that_catches_the_error(agent, client, meanwhile, options):
     with ebb.redis.store("features", lambda: redis.Redis(**options)) as store:
 

@@ -26,6 +26,7 @@ class Run:
 
     def __init__(self, session: Session, ident: int, deadline: float) -> None:
         self.session, self.id, self.deadline = session, ident, deadline
+        self.cutoff = deadline  # It stays when the plan is cancelled.
         self.error: BaseException | None = None
         self.exchanges: set[Exchange] = set()
         self.flushing = False

@@ -9,6 +9,8 @@ from ._hand import in_hand
 from ._plan import Scope, Turn, current
 from ._types import PlanEnded, PlanError
 
+_LONG_LIVED = 1.0  # seconds past the cutoff, after which what a plan has started can only be working for others
+
 
 class BaselineReads:
     """How one baseline has read stores. Plans' reads are held to that."""
@@ -76,6 +78,11 @@ class Read(contextlib.ExitStack):
         except PlanError as cause:
             error = PlanError(f"ebb: a read that baseline may share had no turn, and was made without one: {cause}")
             self.__exit__(PlanError, error, None)
+        if self._hand.baseline_waits() or time.monotonic() > self._scope.run.cutoff + _LONG_LIVED:
+            self._leave_the_plan()
+
+    def _leave_the_plan(self) -> None:
+        """The read is then baseline's own, and uses its connections."""
         outside = current.set(None)
 
         @self.callback

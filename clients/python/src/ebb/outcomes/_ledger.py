@@ -6,6 +6,7 @@ import json
 import logging
 import os
 import ssl
+from collections.abc import Iterator
 from typing import NamedTuple
 from urllib.parse import urlsplit
 
@@ -13,6 +14,7 @@ from ._guest import log
 from ._outcome import Outcome
 
 ANSWER_WITHIN = 15.0  # seconds; a server answers within 10
+_HAS_SESSION = {"Ebb-Session": "1"}
 
 
 class Answer(NamedTuple):
@@ -34,7 +36,7 @@ class Ledger:
 
     def send(self, batch: list[Outcome], timeout: float, *, has_session: bool) -> Answer:
         """An agent that is told to stop awaits a sender with no session for as long as it may."""
-        headers = self._headers | ({"Ebb-Session": "1"} if has_session else {})
+        headers = self._headers | (_HAS_SESSION if has_session else {})
         try:
             refusals = json.loads(self._post(batch, headers, timeout))["refused"]
             again = [range(len(batch))[refusal["index"]] for refusal in refusals if refusal.get("retry")]
@@ -45,13 +47,25 @@ class Ledger:
             return Answer(list(range(len(batch))))
         return Answer(again, len(batch) - len(refusals), len(refusals) - len(again))
 
-    def _post(self, batch: list[Outcome], headers: dict[str, str], timeout: float) -> bytes:
+    def post_and_leave(self, batch: list[Outcome], timeout: float) -> None:
+        """Awaits no answer, so the batch is still the sender's. An agent tries it for 10 s."""
+        with contextlib.suppress(OSError), self._posted(batch, self._headers | _HAS_SESSION, timeout):
+            pass
+
+    @contextlib.contextmanager
+    def _posted(
+        self, batch: list[Outcome], headers: dict[str, str], timeout: float
+    ) -> Iterator[http.client.HTTPConnection]:
         connection = http.client.HTTPConnection(self._url.netloc, timeout=timeout)
         if self._tls:
             connection = http.client.HTTPSConnection(self._url.netloc, timeout=timeout, context=self._tls.current())
         with contextlib.closing(connection):
             body = b'{"outcomes":[%b]}' % b",".join(map(Outcome.json, batch))
             connection.request("POST", self._url.path, body, headers)
+            yield connection
+
+    def _post(self, batch: list[Outcome], headers: dict[str, str], timeout: float) -> bytes:
+        with self._posted(batch, headers, timeout) as connection:
             reply = connection.getresponse()
             text = reply.read()
         if reply.status != http.client.OK:

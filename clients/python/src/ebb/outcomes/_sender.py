@@ -19,6 +19,9 @@ _GATHER = 0.1  # seconds for which a batch fills, and the most between two of a 
 _EARN_A_BATCH = BATCH // 4  # new outcomes, so that a backlog goes four times as fast as they come
 _RETRY = 1.0  # seconds between tries
 _LOOK_EVERY = 10.0  # seconds between looks for what other processes have left
+_BACKLOG_AT_EXIT = 10.0  # seconds for which an exit goes on sending a backlog
+_STALL = 1.0  # seconds with no outcome taken, after which that is not worth waiting for
+_LAST_POSTS, _LAST_POSTS_WITHIN = 10, 0.1  # batches, and seconds for all of them
 _DISK_WITHIN = 1.0  # seconds after which sending, closing and ending go on without the disk
 
 
@@ -37,6 +40,7 @@ class Sender:
         self._sending, self._closed = threading.Lock(), False
         self._since_batch = 0  # outcomes recorded
         self._hurry_until = 0.0
+        self._moved = 0.0  # when an outcome last found none waiting, or the ledger took one
         self._looking, self._look_now = threading.Lock(), threading.Event()
 
     def record(self, outcome: Outcome) -> None:
@@ -67,6 +71,8 @@ class Sender:
                 return False
             # The ledger may never take this one, as when its cluster is gone.
             self._waiting.pop(self._again.popleft()[1].key, None)
+        if not self._waiting:
+            self._moved = time.monotonic()
         self._new.append(outcome)
         self._waiting[outcome.key] = outcome
         return True
@@ -91,11 +97,16 @@ class Sender:
 
     def finish(self, patience: float) -> None:
         """Runs when the process has nothing else left to do. Its spool may end with its container."""
-        give_up = time.monotonic() + patience
+        began = time.monotonic()
         with self._lock:
-            self._hurry(patience)
-        self._send_all(give_up)
-        self._await_ledger(give_up - time.monotonic())
+            self._hurry(_BACKLOG_AT_EXIT)
+            while len(self._waiting) > BATCH:
+                if (wait := min(began + _BACKLOG_AT_EXIT, self._moved + _STALL) - time.monotonic()) <= 0:
+                    break
+                self._changed.wait(wait)
+        self._send_all(began + patience)
+        if not self._await_ledger(began + patience - time.monotonic()):
+            self._post_the_rest()
         saved_in, left = self._spool.settle(_DISK_WITHIN), len(self._waiting)
         if left and saved_in:
             log(logging.WARNING, "ebb: leaving %d outcomes in %s, for the next process to send", left, saved_in)
@@ -103,6 +114,15 @@ class Sender:
             log(logging.ERROR, "ebb: ending with %d outcomes that could be neither sent nor saved", left)
         if self.dropped:
             self._log_dropped()
+
+    def _post_the_rest(self) -> None:
+        give_up = time.monotonic() + _LAST_POSTS_WITHIN
+        if self._looking.locked() and not self._leftovers.known.is_set():
+            return  # They could overtake earlier values.
+        rest = [self._leftovers.first_value(each) for each in list(self._waiting.values())[: _LAST_POSTS * BATCH]]
+        while rest and (left := give_up - time.monotonic()) > 0:
+            self._ledger.post_and_leave(rest[:BATCH], left)
+            del rest[:BATCH]
 
     def _await_ledger(self, timeout: float) -> bool:
         leftovers_due = time.monotonic() + min(timeout, _DISK_WITHIN)
@@ -158,6 +178,8 @@ class Sender:
                     else:
                         self._waiting.pop(outcome.key, None)
                 self._changed.notify_all()
+                if len(again) < len(batch):
+                    self._moved = time.monotonic()
                 if not self._waiting:
                     self._hurry_until = 0.0
                 if again and len(again) == len(batch):
