@@ -15,8 +15,11 @@ import (
 	"golang.org/x/net/http2"
 
 	"github.com/lanternfeed/ebb/ebbtest"
+	"github.com/lanternfeed/ebb/internal/host/busy"
+	"github.com/lanternfeed/ebb/internal/host/conduit"
 	"github.com/lanternfeed/ebb/internal/ops/trialca"
 	"github.com/lanternfeed/ebb/internal/ops/trialca/catest"
+	"github.com/lanternfeed/ebb/internal/wire/grpchttp"
 	"github.com/lanternfeed/ebb/transport"
 )
 
@@ -81,11 +84,11 @@ func FuzzAnyBytesEndCleanly(f *testing.F) {
 		[]byte("HTTP/1.1 100 Go\r\n\r\nHTTP/1.1 200 OK\r\nEbb-A: 1\r\n b\r\nContent-Length: 1\r\n\r\nyHTTP/1.1 200 OK\r\n\r\n"), true)
 	f.Add(append([]byte(http2.ClientPreface), frames(func(w *frameWriter) {
 		w.writeHeaders(http2.HeadersFrameParam{StreamID: 1}, appendFields(nil, http.Header{":method": {"POST"}, ":path": {predict}, "Content-Type": {"application/grpc"}, "Grpc-Timeout": {"1S"}}))
-		_ = w.WriteData(1, true, make([]byte, grpcPrefix))
+		_ = w.WriteData(1, true, make([]byte, grpchttp.Prefix))
 		_ = w.WriteWindowUpdate(1, 2)
 	})...), frames(func(w *frameWriter) {
 		w.writeHeaders(http2.HeadersFrameParam{StreamID: 1}, appendFields(nil, http.Header{":status": {"200"}, "Content-Type": {"application/grpc"}}))
-		_ = w.WriteDataPadded(1, true, make([]byte, grpcPrefix), make([]byte, 3))
+		_ = w.WriteDataPadded(1, true, make([]byte, grpchttp.Prefix), make([]byte, 3))
 		_ = w.WriteRSTStream(1, http2.ErrCodeNo)
 		_ = w.WriteGoAway(1, http2.ErrCodeNo, nil)
 	}), false)
@@ -151,3 +154,31 @@ func TestAKilledFrontDoesNotPassForTheEndOfAnAnswer(t *testing.T) {
 		t.Error("the answer seemed whole")
 	}
 }
+
+func TestBehindEitherSidecarsTLSTheSchemeIsThatOfTheBackendsConnection(t *testing.T) {
+	certs := catest.New(t)(transport.Client)
+	secure := &tls.Config{InsecureSkipVerify: true, Certificates: []tls.Certificate{must(tls.LoadX509KeyPair(certs.CertDir+"/"+transport.CertFile, certs.CertDir+"/"+transport.KeyFile))}}
+	backend := listen()
+	defer backend.Close()
+	f, _ := startFront(t, backend.Addr().String(), nil)
+	proxy := conduit.New(backend.Addr().String(), busy.NewCounter(func() busy.Slot { return noSlot{} }, time.Hour), func() {})
+	defer proxy.Close()
+	for name, serve := range map[string]func(net.Listener){"front": f.Serve, "proxy": proxy.Serve} {
+		l := must(certs.ListenRaw("", "h2"))
+		go serve(l)
+		w := wire{caller: must(tls.Dial("tcp", l.Addr().String(), secure))}.send(http2.ClientPreface)
+		w.server = must(backend.Accept())
+		caller, server := w.greet(t)
+		caller.headers(1, true, ":method", http.MethodGet, ":scheme", "https", ":path", "/")
+		if scheme := field(must(server.in.next()).(*headerBlock).fields, ":scheme"); scheme != "http" {
+			t.Errorf("through the %s it is %q", name, scheme)
+		}
+		w.caller.Close()
+		w.server.Close()
+	}
+}
+
+type noSlot struct{}
+
+func (noSlot) End()     {}
+func (noSlot) Discard() {}

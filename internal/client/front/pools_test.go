@@ -1,9 +1,12 @@
 package front
 
 import (
+	"bufio"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -61,22 +64,22 @@ func TestAConnectionThatBeginsOffTheRoutesTakesAHoldsPlaceOnceItIsKept(t *testin
 }
 
 func TestPlansRestOnlyWhileReconnectsMakeBaselineLate(t *testing.T) {
-	const held = 100 * time.Millisecond
+	const usual = 100 * time.Millisecond
 	var p pools
 	now, on := time.Now(), new(route)
 	pass := func(calls int, took time.Duration, reconnected bool) (resting bool) {
 		for range calls {
-			p.answered(on, now, took, reconnected)
+			p.answered(on, now, took, reconnected, false)
 		}
 		return p.resting(now)
 	}
-	if pass(300, held, false) || pass(300, held, true) {
-		t.Error("plans rest though no request is later than a held one")
+	if pass(300, usual, false) || pass(300, usual, true) {
+		t.Error("plans rest though reconnects make no request later")
 	}
-	if !pass(5, 2*held, true) {
+	if !pass(5, 2*usual, true) {
 		t.Error("plans go on though reconnects reach p99")
 	}
-	if pass(400, held, false) {
+	if pass(400, usual, false) {
 		t.Error("the rest does not end")
 	}
 }
@@ -103,4 +106,59 @@ func TestTheLongestIdleCallerThatTheBackendHasClosedMakesRoom(t *testing.T) {
 		t.Error("it was not closed:", err)
 	}
 	callers[0].send(plainGet).wantKept(t, "")
+}
+
+func TestHoldsCostAPoolThatDoesNotGrowNoConnection(t *testing.T) {
+	f, addr := startFront(t, numbering(t, ""), holding(t, 10*time.Millisecond, stuck))
+	var pool []wire
+	for i := range 8 {
+		pool = append(pool, caller(t, addr))
+		for range 2 {
+			pool[i].send(plainGet).wantKept(t, fmt.Sprint(i+1))
+		}
+	}
+	for range 5 {
+		for _, w := range pool {
+			w.send(emptyPost)
+		}
+		for _, w := range pool {
+			if closing, _, _ := w.answer(t); closing {
+				t.Fatal("a hold has cost a connection")
+			}
+		}
+		awaitIdle(t, f, len(pool))
+	}
+}
+
+func TestPlansRestWhenTheConnectionsThatHoldsAddAreSlowToSetUp(t *testing.T) {
+	var setup atomic.Int64
+	f, addr := startFront(t, serveTCP(t, func(server *net.TCPConn) {
+		time.Sleep(time.Duration(setup.Load()))
+		for in := bufio.NewReader(server); ; {
+			if _, err := http.ReadRequest(in); err != nil {
+				return
+			}
+			_, _ = io.WriteString(server, lightAnswer)
+		}
+	}), holding(t, time.Hour, stuck))
+	w := caller(t, addr)
+	for range 50 {
+		began := time.Now()
+		w.send(order).wantKept(t, "light")
+		setup.Store(max(setup.Load(), int64(2*time.Since(began))))
+	}
+	w.send(emptyPost)
+	awaitHolds(t, f, 1)
+	caller(t, addr).send(emptyPost)
+	eventually(t, "a rest", func() bool {
+		caller(t, addr).send(order).wantKept(t, "light")
+		setup.Add(int64(time.Millisecond))
+		return f.pools.resting(time.Now())
+	})
+	for range 3 { // The rest must outlast the requests that are yet to be counted.
+		caller(t, addr).send(order).wantKept(t, "light")
+	}
+	if _, h, _ := caller(t, addr).send(emptyPost).answer(t); h.Get(reasonHeader) != "crowded" {
+		t.Errorf("%v", h)
+	}
 }
