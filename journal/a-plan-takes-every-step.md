@@ -51,5 +51,5 @@ On a real agent with Python 3.10 and 3.14, none of the tester's partial plans wa
 ## What no design can see
 
 Take two plans that each start a thread, which takes a step's result and puts it in a variable. One plan returns that variable's value, and the other a default. Both make the same calls into Ebb at the same times, and Ebb cannot look inside a result.
-So any design serves both or neither, and the first is how every concurrent Go plan is written. A goroutine behind a `select` with a timer is such a pair. So is an executor's future that has taken its steps' results and is then ignored.
-An abandoned `asyncio.gather` [no longer is](bugs/bug-abandoned-gather-served-in-part.md). In each case the reply is exactly what the plan's function returned, after it had been given every answer in time.
+So any design serves both or neither, and the first is how every concurrent Go plan is written. A goroutine behind a `select` with a timer is such a pair.
+An abandoned `asyncio.gather` [no longer is](bugs/bug-abandoned-gather-served-in-part.md), nor is [the future of Python's executor](bugs/bug-plan-thread-timeout-served-in-part.md). In each case the reply is exactly what the plan's function returned, after it had been given every answer in time.

@@ -14,9 +14,9 @@ An outcome must outlive `os._exit` on the next line, so `record` cannot return b
 | A writer thread that nobody waits for | Not built. It loses the last outcomes before `os._exit`. |
 | **A writer thread, and a bounded wait for it** | Chosen. |
 
-A wait lasts 50 ms at most, and after one that ran out nobody waits until that write is done. Waits beyond 1 ms share 250 ms of credit, which returns at 1% of the time. With none left nobody waits.
+A wait lasts 50 ms at most, and after one that ran out nobody waits until that write is done. Waits beyond 1 ms share 100 ms of credit, which returns at 0.1% of the time. With none left nobody waits.
 
-The first version always waited its 1 ms. Beside a Python thread that computes, that gave up the interpreter for 5.4 ms in every `record`.
+The first version always waited its 1 ms. Beside a Python thread that computes, that gave up the interpreter for 5.4 ms in every `record`. With a credit of 1% of the time, a tenth of the records of a busy gunicorn worker still waited 3.5 ms.
 
 It also gave an exit just one try of 0.1 s. A tester, which is a model, showed that a job then left 25,000 of 30,000 outcomes in a spool that may end with it. So an exit sends a backlog for as long as that is taken, and posts the rest without awaiting an answer. Those stay in the file too.
 

@@ -6,7 +6,7 @@
 
 **Cause:** The callback of `gather` took each answer for the task that had made it, whether or not that still waited.
 
-**Fix:** It had been thought to need a patch of asyncio. But that callback asks Ebb's task for its result, so Ebb can find the one future that it fills, and give it a class that holds the answers until its own result is taken. A `shield`'s future cannot be changed so, and passes answers on only if it is awaited at that moment. This rests on private names of asyncio, and passes on Python 3.10, 3.12 and 3.14.
+**Fix:** It had been thought to need a patch of asyncio. But that callback asks Ebb's task for its result, so Ebb can find the one future that it fills, and give it a class that holds the answers until its own result is taken. A `shield`'s future cannot be changed so, and passes answers on only to the tasks and gathers that await it at that moment. This rests on private names of asyncio, and passes on Python 3.10, 3.12 and 3.14.
 
 Still open: a plan that ignores [its own thread](../a-plan-takes-every-step.md#what-no-design-can-see), or a task on a loop that it runs itself. Ebb makes no task of that loop.
 

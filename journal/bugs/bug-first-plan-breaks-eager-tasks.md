@@ -6,6 +6,8 @@
 
 **Cause:** Ebb's task factory stayed on the loop, and anyio no longer knew the one behind it.
 
-**Fix:** The loop has Ebb's factory only during a turn of a plan's task. Making it look like the earlier one was rejected, since other code may compare it by identity.
+**Fix:** Ebb wraps the loop's `create_task`, and leaves its factory alone.
 
-**Tests:** `test_baseline_never_sees_ebbs_task_factory`.
+The first fix set the factory only during the turns of a plan's tasks. A tester showed that a task made by a callback then escaped Ebb, and its plan was served in part.
+
+**Tests:** `test_the_loops_task_factory_stays_as_it_was` and `test_a_task_that_a_plans_callback_makes_is_the_plans`.

@@ -6,6 +6,6 @@
 
 **Cause:** A task got its set of answers through the context that it copied. A given context, and a bare `asyncio.Task`, had the parent's.
 
-**Fix:** A task puts its own set in place at each turn. One that Ebb did not make passes an answer on only if something then awaits it.
+**Fix:** A task puts its own set in place at each turn. A step in a bare `asyncio.Task` fails the plan. Counting it if something then awaits the task was tried, and missed a later timeout.
 
 **Tests:** `test_an_abandoned_task_gather_or_shield_takes_nothing`.

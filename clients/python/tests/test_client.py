@@ -1,4 +1,5 @@
 import asyncio
+import concurrent.futures
 import contextlib
 import contextvars
 import enum
@@ -212,10 +213,10 @@ def test_a_step_counts_only_if_every_task_between_it_and_the_plan_is_taken(agent
     [
         since_3_12(lambda code: asyncio.create_task(code, context=contextvars.copy_context())),
         since_3_12(lambda code: asyncio.create_task(code, context=asyncio.current_task().get_context())),
-        asyncio.Task,
         asyncio.gather,
         lambda code: asyncio.gather(asyncio.gather(code), asyncio.sleep(0)),
         asyncio.shield,
+        lambda code: asyncio.gather(asyncio.shield(code)),
     ],
 )
 @pytest.mark.parametrize("taken", [False, True])
@@ -244,6 +245,33 @@ def a_step_on_a_thread():
         return "scores"
 
 
+def test_a_step_in_a_task_that_the_loop_did_not_make_is_never_taken(agent, meanwhile):
+    assert run_under_asyncio(agent, meanwhile, lambda: asyncio.wait([asyncio.Task(a_step())])).integer() == 1
+
+
+def test_a_task_that_a_plans_callback_makes_is_the_plans(agent, meanwhile):
+    async def plan():
+        made = asyncio.Future()
+        asyncio.get_running_loop().call_soon(lambda: made.set_result(asyncio.create_task(asyncio.sleep(PATIENCE))))
+        (await made).cancel()
+
+    returned = run_under_asyncio(agent, meanwhile, plan)
+    assert (returned.integer(), "cancelled one of its tasks" in returned.text()) == (0, True)
+
+
+@pytest.mark.parametrize("taken", [False, True])
+def test_a_step_in_an_executors_job_counts_only_if_its_result_is_taken(agent, client, meanwhile, taken):
+    def plan():
+        concurrent.futures.wait([job := meanwhile(contextvars.copy_context().run, a_step_on_a_thread)])
+        return taken and job.result()
+
+    meanwhile(do, client, plan)
+    request = agent.start_plan()
+    _, returned = agent.expect(_wire.RETURN)
+    agent.result(request, "failed")
+    assert returned.integer() == (0 if taken else 1)
+
+
 def ignores_a_thread():
     thread = threading.Thread(target=contextvars.copy_context().run, args=(a_step_on_a_thread,))
     thread.start()
@@ -267,7 +295,7 @@ def test_a_plan_that_ignores_what_its_own_thread_or_loop_has_got_is_unfinished(a
     assert returned.integer() == 1
 
 
-def test_baseline_never_sees_ebbs_task_factory(agent, meanwhile):
+def test_the_loops_task_factory_stays_as_it_was(agent, meanwhile):
     seen, turns = set(), []
 
     async def plan():
@@ -343,7 +371,8 @@ def test_a_batcher_that_a_plan_has_started_goes_on_reading_for_baseline(agent, m
         async def batcher():
             began.set()
             await asked.wait()
-            return await a_read()
+            async with ebb.aio.read("features"):
+                return "features"
 
         async def plan():
             batchers.append(asyncio.create_task(batcher()))
@@ -359,7 +388,23 @@ def test_a_batcher_that_a_plan_has_started_goes_on_reading_for_baseline(agent, m
     asyncio.run(main())
 
 
-@pytest.mark.xfail(strict=True, raises=ebb.CallError, reason="journal/bugs/bug-shared-read-fails-baseline.md")
+@pytest.mark.xfail(strict=True, raises=ebb.CallError, reason="journal/bugs/bug-threads-shared-read-fails-baseline.md")
+def test_a_read_on_a_plans_own_thread_gives_baseline_no_error_of_ebbs(agent, client, meanwhile):
+    shared = concurrent.futures.Future()
+
+    def plan():
+        try:
+            shared.set_result(a_read_on_a_thread())
+        except ebb.CallError as error:
+            shared.set_exception(error)
+
+    agent.gives_turns = False
+    result = meanwhile(do, client, plan, shared.result)
+    agent.start_plan(max_wait=0.001)
+    agent.send(_wire.REPLY, agent.expect(_wire.WORK)[0], 8, "busy", b"")
+    assert result.result().value == "features"
+
+
 def test_a_batchers_read_that_is_refused_while_its_plan_runs_is_made(agent, meanwhile):
     async def main():
         client, for_baseline, batchers = ebb.aio.Client(agent.address), asyncio.Future(), []

@@ -1,8 +1,11 @@
 """Follows the answers of a plan's steps, and who else may be waiting for them."""
 
 import asyncio
-from collections.abc import Iterable
+import sys
+from collections.abc import Callable, Iterable
+from concurrent.futures import Future
 from contextvars import ContextVar
+from types import FrameType
 from typing import Any
 
 
@@ -15,17 +18,35 @@ class Hand:
         self._maker = in_hand.get(None) if loop else None
         self.awaited = loop is None  # by the plan
         self.shielded = self.has_callback = self.joined_by_baseline = self.began_in_time = False
+        self.open_steps = 0
+        self.other_waits = 0  # how often the task has waited for what is neither a step nor a task of a plan
+        self._makers_other_waits = self._maker.other_waits if self._maker else 0
 
     def take(self, answers: Iterable[int]) -> None:
-        if (task := self._borrower()) is None or is_awaited(task):
+        if not self._is_borrowed():
             self.answers.update(answers)
 
-    def _borrower(self) -> "asyncio.Task[Any] | None":
-        """Returns the present task if Ebb did not make it, so that it has this hand only by a copy of the context."""
+    def take_from_a_thread(self, answer: int) -> None:
+        """An executor's job holds its answers until the result of its future is asked for."""
+        if (job := _present_job()) is None:
+            self.take((answer,))
+            return
+        if "ebb_answers" not in vars(job):
+            held: list[tuple[Hand, int]] = []
+            vars(job).update(ebb_answers=held, result=_handing_over(job.result, held))
+        vars(job)["ebb_answers"].append((self, answer))
+
+    def _is_borrowed(self) -> bool:
+        """Reports whether Ebb did not make the present task, which has this hand only by a copy of the context."""
         if self._loop is None or self._loop is not asyncio._get_running_loop():
-            return None
+            return False
         task = asyncio.current_task(self._loop)
-        return None if id(task) == self._task else task
+        return task is not None and id(task) != self._task
+
+    def _answers_by_another_way(self) -> bool:
+        """Reports whether the plan may get the task's results as from a batcher, through a future of its own."""
+        maker_waits = self._maker is not None and self._maker.other_waits > self._makers_other_waits
+        return not self.awaited and (self.has_callback or maker_waits)
 
     def _with_makers(self) -> Iterable["Hand"]:
         hand: Hand | None = self
@@ -38,8 +59,8 @@ class Hand:
 
     def may_be_shared(self) -> bool:
         """Reports whether the present work's result can leave the plan, so that baseline may come to wait for it."""
-        leaves = any(hand.shielded or (hand.has_callback and not hand.awaited) for hand in self._with_makers())
-        return leaves or self.baseline_waits() or self._borrower() is not None
+        leaves = any(hand.shielded or hand._answers_by_another_way() for hand in self._with_makers())
+        return leaves or self.baseline_waits() or self._is_borrowed()
 
     def is_background(self) -> bool:
         """Reports whether the plan has only started the present work, as it may a batcher, and never waited for it."""
@@ -58,6 +79,21 @@ def waiter_behind(callback: object) -> str:
     return str(getattr(function, "__qualname__", "")).partition(".")[0] if is_asyncios else ""
 
 
-def is_awaited(future: "asyncio.Future[Any]") -> bool:
-    """Reports whether anything is now waiting to take the result of a future that Ebb cannot follow later."""
-    return any(waiter_behind(callback) not in ("", "shield", "_wait") for callback, _ in future._callbacks or ())
+def _present_job() -> "Future[object] | None":
+    frame: FrameType | None = sys._getframe()
+    while frame:
+        is_the_executors = frame.f_globals.get("__name__") == "concurrent.futures.thread"
+        if is_the_executors and isinstance(job := getattr(frame.f_locals.get("self"), "future", None), Future):
+            return job
+        frame = frame.f_back
+    return None
+
+
+def _handing_over(result: Callable[[float | None], object], held: list[tuple[Hand, int]]) -> Callable[..., object]:
+    def take(timeout: float | None = None) -> object:
+        value = result(timeout)
+        for hand, answer in held:
+            hand.answers.add(answer)
+        return value
+
+    return take

@@ -1,5 +1,6 @@
 """A running plan, and the steps of one that are the same for threads and for asyncio."""
 
+import threading
 import time
 from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator
 from contextlib import contextmanager
@@ -71,12 +72,12 @@ class Scope:
         self.http: set[int] = set()  # the steps that make HTTP calls
         self._unfinished: set[int] = set()
         self._answered: set[int] = set()
-        self.hand = Hand()
+        self.hand, self._thread = Hand(), 0
         self._slice_ends = 0.0
 
     def enter(self) -> None:
         current.set(self)
-        self.hand = in_hand.get(self.hand)
+        self.hand, self._thread = in_hand.get(self.hand), threading.get_ident()
         in_hand.set(self.hand)
 
     def begin(self) -> int:
@@ -88,7 +89,8 @@ class Scope:
     @contextmanager
     def step(self, begun: int = 0, *, even_late: bool = False) -> Iterator[int]:
         """Gives an id to something that the plan's result needs. If it raises, the plan fails, caught or not."""
-        ident = begun or self.begin()
+        ident, hand = begun or self.begin(), in_hand.get(self.hand)
+        hand.open_steps += 1
         _cpu.mark(self.run)
         try:
             if not even_late:
@@ -97,8 +99,13 @@ class Scope:
         except Exception as error:
             self.run.blame(error)
             raise
+        finally:
+            hand.open_steps -= 1
         _cpu.mark(self.run)
-        in_hand.get(self.hand).take((ident,))
+        if threading.get_ident() == self._thread:
+            in_hand.get(self.hand).take((ident,))
+        else:
+            in_hand.get(self.hand).take_from_a_thread(ident)
         self._answered.add(ident)
         self._unfinished.remove(ident)
 
@@ -126,7 +133,7 @@ class Scope:
             self.run.blame(error)
         run, unfinished = self.run, len(self._unfinished)
         if left := len(self._answered - self.hand.answers):
-            self.run.blame(PlanError("ebb: the plan returned without awaiting a task that made one of its steps"))
+            self.run.blame(PlanError("ebb: the plan returned without awaiting a task or job that made a step"))
         run.session.returned(self.id, unfinished + left, run.error, late=not run.time_left(), http=len(self.http))
 
     @contextmanager

@@ -1,7 +1,6 @@
 """The asyncio tasks of a plan. Each is charged to the plan, and holds its steps' answers until its result is taken."""
 
 import asyncio
-import functools
 import sys
 from collections.abc import Callable, Coroutine, Generator, Iterator
 from contextlib import contextmanager
@@ -10,39 +9,43 @@ from types import FrameType
 from typing import Any, TypeVar
 
 from . import _cpu
-from ._hand import Hand, in_hand, is_awaited, waiter_behind
+from ._hand import Hand, in_hand, waiter_behind
 from ._plan import Run, current
 from ._types import PlanError
 
 T = TypeVar("T")
-_Factory = Callable[..., asyncio.Future[Any]]
 
 
-def _make_task(earlier: _Factory | None, loop: asyncio.AbstractEventLoop, code: Any, **options: Any) -> Any:
-    """Makes the tasks of plans, and leaves all others to the loop's own factory."""
-    context = options.get("context")
-    if (scope := current.get() if context is None else context.get(current)) and asyncio.iscoroutine(code):
-        return PlanTask(code, scope.run, loop, **options)
-    return earlier(loop, code, **options) if earlier else asyncio.Task(code, loop=loop, **options)
+def watch(loop: asyncio.AbstractEventLoop) -> None:
+    """Has Ebb make the tasks of plans. It leaves the loop's task factory alone, since anyio and others look at that."""
+    if not isinstance(loop.create_task, _CreateTask):
+        vars(loop)["create_task"] = _CreateTask(loop, loop.create_task)
+
+
+class _CreateTask:
+    def __init__(self, loop: asyncio.AbstractEventLoop, earlier: Callable[..., asyncio.Task[Any]]) -> None:
+        self._loop, self._earlier = loop, earlier
+
+    def __call__(self, coro: Coroutine[Any, Any, T], **options: Any) -> asyncio.Task[T]:
+        context = options.get("context")
+        if (scope := current.get() if context is None else context.get(current)) and asyncio.iscoroutine(coro):
+            return PlanTask(coro, scope.run, self._loop, **options)
+        return self._earlier(coro, **options)
 
 
 class _Turns(Coroutine[Any, Any, T]):
-    """A plan's coroutine. Only during its turns does the loop have Ebb's task factory, so baseline never sees that."""
+    """A plan's coroutine, each of whose turns on the loop is charged to the plan."""
 
-    def __init__(self, code: Coroutine[Any, Any, T], run: Run, hand: Hand, loop: asyncio.AbstractEventLoop) -> None:
-        self._code, self._run, self._hand, self._loop = code, run, hand, loop
+    def __init__(self, code: Coroutine[Any, Any, T], run: Run, hand: Hand) -> None:
+        self._code, self._run, self._hand = code, run, hand
 
     def _turn(self, resume: Callable[..., object], *args: object) -> object:
         if in_hand.get(None) is not self._hand:  # Tasks may be given one context to share.
             in_hand.set(self._hand)
             self._hand.began_in_time |= self._run.time_left() > 0
-        own = functools.partial(_make_task, earlier := self._loop.get_task_factory())
-        try:
-            self._loop.set_task_factory(own)
-            return _cpu.metered(self._run, resume, *args)
-        finally:
-            if self._loop.get_task_factory() is own:
-                self._loop.set_task_factory(earlier)
+        awaits = _cpu.metered(self._run, resume, *args)
+        self._hand.other_waits += not (awaits is None or isinstance(awaits, PlanTask) or self._hand.open_steps)
+        return awaits
 
     def send(self, value: object) -> object:
         return self._turn(self._code.send, value)
@@ -66,16 +69,36 @@ def _pass_on(answers: set[int], taker: FrameType) -> bool:
     module = str(taker.f_globals.get("__name__"))
     # The callbacks of gather and shield fill a future of their own, which the plan may have abandoned.
     outer = taker.f_locals.get("outer") if module == "asyncio.tasks" else None
-    if isinstance(outer, _AsyncioGathering):
-        if not isinstance(outer, _Gathering):
-            outer.__class__, outer.answers = _Gathering, set()
-        outer.answers |= answers
+    if outer is not None:
+        _put_into(outer, answers)
         return True
     if not module.startswith("asyncio.") and not _cpu.in_turn():
         return False
-    if (hand := in_hand.get(None)) and (outer is None or is_awaited(outer)):
+    if hand := in_hand.get(None):
         hand.take(answers)
     return True
+
+
+def _put_into(future: Any, answers: set[int]) -> None:
+    if not isinstance(future, _AsyncioGathering):  # A shield's is of a class that cannot be changed.
+        _give_to_waiters(future, answers)
+        return
+    if not isinstance(future, _Gathering):
+        future.__class__, future.answers = _Gathering, set()
+    future.answers |= answers
+
+
+def _give_to_waiters(future: asyncio.Future[Any], answers: set[int]) -> None:
+    """Gives answers to whatever is now waiting for a future, and sure to take its result."""
+    for callback, context in future._callbacks or ():
+        waiter = waiter_behind(callback)
+        if isinstance(task := getattr(callback, "__self__", None), PlanTask):
+            task.hand.answers |= answers
+        elif waiter == "_release_waiter" and (hand := context.get(in_hand)):  # wait_for, before Python 3.12
+            hand.answers |= answers
+        elif waiter == "gather":
+            cells = dict(zip(callback.__code__.co_freevars, callback.__closure__ or (), strict=True))
+            _put_into(cells["outer"].cell_contents, answers)
 
 
 _AsyncioGathering: Any = vars(asyncio.tasks)["_GatheringFuture"]
@@ -87,9 +110,7 @@ class _Gathering(_AsyncioGathering):  # type: ignore[misc]
     answers: set[int]
 
     def set_result(self, value: object) -> None:
-        for callback, context in self._callbacks or ():  # A task that already awaits it will not ask.
-            if waiter_behind(callback) == "await" and (hand := context.get(in_hand)):
-                getattr(callback.__self__, "hand", hand).answers |= self.answers
+        _give_to_waiters(self, self.answers)  # A task that already awaits it will not ask.
         super().set_result(value)
 
     def __await__(self) -> Generator[Any, None, object]:
@@ -113,7 +134,7 @@ class PlanTask(asyncio.Task[T]):
         self._run, self._taken, self.hand = run, False, Hand(self, loop)
         maker = asyncio.current_task(loop)
         self.in_library: bool = isinstance(maker, PlanTask) and maker.in_library
-        super().__init__(_Turns(code, run, self.hand, loop), loop=loop, **options)
+        super().__init__(_Turns(code, run, self.hand), loop=loop, **options)
 
     def add_done_callback(self, callback: Callable[[Any], object], /, *, context: Context | None = None) -> None:
         """Every way of waiting for a task comes here."""

@@ -250,6 +250,7 @@ class _Race(Race[T, Callable[[], Awaitable[T]]]):
             with contextlib.suppress(RuntimeError):  # The loop has closed.
                 task.get_loop().call_soon_threadsafe(self._cancel, task)  # A read may end on another thread.
 
+        _tasks.watch(asyncio.get_running_loop())
         task = _start_in(scope, run)
         scope.run.interrupt = interrupt
 

@@ -14,7 +14,7 @@ from ._outcome import Outcome
 
 _USUAL_WAIT = 0.001  # seconds in which a sound disk takes a write
 _LONGEST_WAIT = 0.05
-_MOST_CREDIT, _CREDIT_A_SECOND = 0.25, 0.01  # seconds for all waits beyond the usual
+_MOST_CREDIT, _CREDIT_A_SECOND = 0.1, 0.001  # seconds for all waits beyond the usual
 _IDLE = 1.0  # seconds after which a file with nothing left is deleted, and between tries of a disk that fails
 _STALE_LINES = 2000  # answered ones, for which a file is not yet written anew
 

@@ -31,9 +31,9 @@ final class Spool {
   /** A sound disk takes a write in this time. */
   private static final long USUAL_WAIT = TimeUnit.MILLISECONDS.toNanos(1);
   private static final long LONGEST_WAIT = TimeUnit.MILLISECONDS.toNanos(50);
-  /** All waits beyond the usual share this much, which returns at a hundredth of the time that passes. */
-  private static final long MOST_CREDIT = TimeUnit.MILLISECONDS.toNanos(250);
-  private static final int TIME_PER_CREDIT = 100;
+  /** All waits beyond the usual share this much, which returns at a thousandth of the time that passes. */
+  private static final long MOST_CREDIT = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final int TIME_PER_CREDIT = 1000;
   /** A file with nothing left is deleted after so long, and a disk that fails is tried again. */
   private static final long IDLE = TimeUnit.SECONDS.toNanos(1);
   /** A file is not written anew for so few answered lines. */
