@@ -113,9 +113,14 @@ func (s *scanner) standsIn(db pebble.Reader, row *block.Row) (bool, error) {
 	return !answered, err
 }
 
+// mayBeBackup holds for every scan of all rows. The backup command of version 0.3 cannot ask for kept tallies, but saves all that it is sent.
+func mayBeBackup(r *ebbv1.ScanRequest) bool {
+	return r.KeptTallies || !r.Merged && r.Since == 0 && r.Until == 0
+}
+
 func (s *scanner) sendEnd() (err error) {
 	var tallyPieces uint64
-	if s.request.KeptTallies {
+	if mayBeBackup(s.request) {
 		if tallyPieces, err = sendKept(s.db, s.send); err != nil {
 			return err
 		}
