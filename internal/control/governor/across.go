@@ -3,7 +3,6 @@ package governor
 import (
 	"maps"
 	"math"
-	"net/url"
 	"slices"
 	"strings"
 	"time"
@@ -48,14 +47,16 @@ func (s *Scope) Shared(step Step) ServiceStep {
 	}
 }
 
+// A service's name may have a slash too.
+var escape, unescape = strings.NewReplacer("%", "%25", "/", "%2F"), strings.NewReplacer("%25", "%", "%2F", "/")
+
 // qualified names a service's endpoint among those of all.
-func qualified(service, endpoint string) string { return url.PathEscape(service) + "/" + endpoint }
+func qualified(service, endpoint string) string { return escape.Replace(service) + "/" + endpoint }
 
 // unqualified undoes qualified.
 func unqualified(name string) (service, endpoint string) {
 	service, endpoint, _ = strings.Cut(name, "/")
-	service, _ = url.PathUnescape(service)
-	return service, endpoint
+	return unescape.Replace(service), endpoint
 }
 
 // Advance takes a step of each service that has had one, by its name. It is urgent as [Scope.Advance] is.
