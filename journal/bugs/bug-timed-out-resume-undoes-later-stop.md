@@ -13,3 +13,5 @@
 **Not chosen:** Checking as the log is applied. A controller of 0.4 would apply what the others refuse.
 
 **Cost:** One more round trip for each such change. A stop may wait for one other change to be written, though it binds before that. Commands of 0.4 name no change, and are taken as before.
+
+**What failed:** At first a sender saw only saved changes, so a resume was refused if an earlier stop was still waiting for a disk. `TestAStopBindsWhileAHungDiskKeepsItFromBeingSaved` failed in 2 runs of 10. The sender's question now waits for changes in progress.

@@ -129,6 +129,12 @@ func (s adminService) Confirm(ctx context.Context, req *ebbv1.ConfirmRequest) (r
 }
 
 func (s adminService) GetControls(ctx context.Context, _ *ebbv1.GetControlsRequest) (resp *ebbv1.Controls, err error) {
+	if err := MayRead(ctx); err != nil {
+		return nil, err
+	}
+	if err := s.awaitChanges(ctx); err != nil { // A stop that is still being written came before the caller's change too.
+		return nil, status.FromContextError(err).Err()
+	}
 	err = s.asLeader(ctx, func(_ mono.Time, t *term) { resp = t.controls })
 	return resp, err
 }
@@ -185,11 +191,19 @@ func (s adminService) History(ctx context.Context, req *ebbv1.HistoryRequest) (*
 func (s adminService) settle(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, settleWait)
 	defer cancel()
+	if s.awaitChanges(ctx) != nil {
+		return status.Error(codes.FailedPrecondition, "a change has yet to be saved, and may still take effect; check the controllers' disks, and ask again")
+	}
+	return nil
+}
+
+// awaitChanges waits for those that are in progress.
+func (s adminService) awaitChanges(ctx context.Context) error {
 	for ended := range s.c.changing.Range {
 		select {
 		case <-ended.(chan struct{}):
 		case <-ctx.Done():
-			return status.Error(codes.FailedPrecondition, "a change has yet to be saved, and may still take effect; check the controllers' disks, and ask again")
+			return ctx.Err()
 		}
 	}
 	return nil

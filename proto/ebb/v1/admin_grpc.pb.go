@@ -47,7 +47,7 @@ type AdminClient interface {
 	Change(ctx context.Context, in *ChangeRequest, opts ...grpc.CallOption) (*ChangeResponse, error)
 	// Confirm says how far a stop has reached.
 	Confirm(ctx context.Context, in *ConfirmRequest, opts ...grpc.CallOption) (*Confirmation, error)
-	// GetControls never waits for the policy or for a write. Version 0.4 lacks it.
+	// GetControls waits for the changes in progress, but never for the policy. Version 0.4 lacks it.
 	GetControls(ctx context.Context, in *GetControlsRequest, opts ...grpc.CallOption) (*Controls, error)
 	GetConfig(ctx context.Context, in *GetConfigRequest, opts ...grpc.CallOption) (*LoggedChange, error)
 	History(ctx context.Context, in *HistoryRequest, opts ...grpc.CallOption) (*HistoryResponse, error)
@@ -181,7 +181,7 @@ type AdminServer interface {
 	Change(context.Context, *ChangeRequest) (*ChangeResponse, error)
 	// Confirm says how far a stop has reached.
 	Confirm(context.Context, *ConfirmRequest) (*Confirmation, error)
-	// GetControls never waits for the policy or for a write. Version 0.4 lacks it.
+	// GetControls waits for the changes in progress, but never for the policy. Version 0.4 lacks it.
 	GetControls(context.Context, *GetControlsRequest) (*Controls, error)
 	GetConfig(context.Context, *GetConfigRequest) (*LoggedChange, error)
 	History(context.Context, *HistoryRequest) (*HistoryResponse, error)
