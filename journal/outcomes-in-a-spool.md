@@ -28,11 +28,11 @@ A process has one locked file. It is written anew when most of it has been answe
 
 | | 0.4, median | 0.4, p99 | Now, median | Now, p99 |
 |---|---|---|---|---|
-| Java | 8 to 12 | 75 to 91 | 124 to 133 | 381 to 2,498 |
-| Python | 8 to 15 | 44 to 47 | 113 to 132 | 257 to 1,391 |
-| Python, beside a thread that computes | 33 to 51 | 97 to 113 | 75 to 81 | 15,707 to 16,509 |
+| Java | 8 to 12 | 75 to 91 | 117 to 121 | 306 to 316 |
+| Python | 8 to 15 | 44 to 47 | 101 to 132 | 197 to 257 |
+| Python, beside a thread that computes | 33 to 51 | 97 to 113 | 52 to 60 | 10,548 to 10,637 |
 
-The last p99 is the credit being spent, in a run of 500 calls. The ledger gets the same batches as before, and after a sudden end some duplicates.
+The last p99 is the credit being spent, in a run of 500 calls. An earlier run on busier cores had a p99 of 2,498 in Java and 1,391 in Python. The ledger gets the same batches as before, and after a sudden end some duplicates.
 
 ## What can still be lost
 

@@ -432,6 +432,31 @@ def test_a_batchers_read_that_is_refused_while_its_plan_runs_is_made(agent, mean
     asyncio.run(main())
 
 
+def test_a_plan_whose_shielded_reads_keep_going_without_a_turn_rests(agent, meanwhile):
+    async def main():
+        client, made = ebb.aio.Client(agent.address), []
+
+        async def plan():
+            made.append(await asyncio.shield(a_read()))
+
+        def refuse():
+            request = agent.start_plan()
+            if len(made) < 5:
+                agent.send(_wire.REPLY, agent.expect(_wire.WORK)[0], 8, "busy", b"")
+            _, returned = agent.expect(_wire.RETURN)
+            agent.result(request, "failed")
+            return returned.integer(), returned.text()
+
+        await client.wait_for_agent(PATIENCE)
+        for _ in range(6):
+            result = await client.do(ebb.Request(), lambda: asyncio.to_thread(refuse), {"heavy": plan})
+        assert len(made) == 5 and "resting" in result.value[1]
+
+    agent.gives_turns = False
+    meanwhile(agent.accept)
+    asyncio.run(main())
+
+
 async def watch(task):
     await task
 

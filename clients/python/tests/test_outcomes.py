@@ -124,6 +124,17 @@ def test_outcomes_that_the_ledger_never_takes_make_room_for_new_ones(ledger, mon
     assert not recorder.close() and recorder.dropped == 1
 
 
+def test_junk_keeps_out_no_sound_outcome(ledger):
+    recorder = Outcomes(ledger.url)
+    with recorder._sender.get()._changed:  # They are all one batch.
+        for junk in range(400):
+            recorder.record(f"{junk}" + "\u00e9" * 2000, 1)
+        recorder.record("t", 1e300)
+        recorder.record("t", 2)
+    assert recorder.close() and ledger.last[-1] == {"token": "t", "outcome": 2}
+    assert len(json.dumps(ledger.last)) < 4 << 20
+
+
 def test_a_backlog_waits_for_its_time_for_new_outcomes_or_for_close(ledger, monkeypatch):
     recorder, batch, tokens = Outcomes(ledger.url), outcomes.BATCH, map(str, itertools.count())
     changed = recorder._sender.get()._changed

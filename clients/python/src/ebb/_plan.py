@@ -25,7 +25,8 @@ _SLICE = 200e-6  # seconds for which a local stage computes before it gives way
 class Run:
     """One attempt of a plan."""
 
-    def __init__(self, session: Session, ident: int, deadline: float) -> None:
+    def __init__(self, session: Session, ident: int, deadline: float, plan: str) -> None:
+        self.ration = session.rations[plan]
         self.session, self.id, self.deadline = session, ident, deadline
         self.cutoff = deadline  # It stays when the plan is cancelled.
         self.error: BaseException | None = None

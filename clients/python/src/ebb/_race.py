@@ -106,12 +106,13 @@ class Race(Generic[T, P]):
 
     def _start_plan(self, scope_id: int, name: str) -> None:
         assert self._session is not None
-        run = self._run = Run(self._session, scope_id, self._start + self._word.cutoff)
+        run = self._run = Run(self._session, scope_id, self._start + self._word.cutoff, name)
         scope = Scope(run, scope_id)
         if self._over:
             run.cancel()
         try:
             run.check()
+            run.ration.admit()
             self._context.run(self.launch, scope, self._plans[name], lambda value: self._values.update({run: value}))
         except (PlanError, LookupError, RuntimeError, MemoryError) as error:  # such as a limit on threads
             scope.returned(error)

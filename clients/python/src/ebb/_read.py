@@ -78,6 +78,8 @@ class Read(contextlib.ExitStack):
         except PlanError as cause:
             error = PlanError(f"ebb: a read that baseline may share had no turn, and was made without one: {cause}")
             self.__exit__(PlanError, error, None)
+            if not self._hand.baseline_waits():
+                self._scope.run.ration.spend()
         if self._hand.baseline_waits() or time.monotonic() > self._scope.run.cutoff + _LONG_LIVED:
             self._leave_the_plan()
 

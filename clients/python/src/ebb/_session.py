@@ -8,11 +8,12 @@ import socket
 import threading
 import time
 import weakref
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Callable
 from typing import Protocol
 
 from . import _wire
+from ._ration import Ration
 from .outcomes._guest import let_go, log
 
 SILENCE = 2.0  # seconds after which an agent that has not answered is given up
@@ -46,6 +47,7 @@ class Session:
         self.next_id = _ids.__next__
         self.listeners: dict[int, Listener] = {}
         self.patience: dict[str, float] = {}  # by endpoint
+        self.rations: defaultdict[str, Ration] = defaultdict(Ration)  # by plan
         self.spent: dict[int, int] = {}  # the CPU time that is yet to be reported, by plan
         self.unsent: deque[bytes | memoryview] = deque()
         self.on_full: Callable[[], object] = lambda: None

@@ -14,6 +14,7 @@ from ._guest import log
 from ._outcome import Outcome
 
 ANSWER_WITHIN = 15.0  # seconds; a server answers within 10
+_MOST_BYTES = 3 << 20  # of the tokens and names in one post; a server takes a body of 4 MiB
 _HAS_SESSION = {"Ebb-Session": "1"}
 
 
@@ -36,6 +37,11 @@ class Ledger:
 
     def send(self, batch: list[Outcome], timeout: float, *, has_session: bool) -> Answer:
         """An agent that is told to stop awaits a sender with no session for as long as it may."""
+        if len(batch) > 1 and sum(len(outcome.key) for outcome in batch) > _MOST_BYTES:
+            half = len(batch) // 2
+            first, rest = (self.send(part, timeout, has_session=has_session) for part in (batch[:half], batch[half:]))
+            again = first.again + [half + place for place in rest.again]
+            return Answer(again, first.acknowledged + rest.acknowledged, first.refused + rest.refused)
         headers = self._headers | (_HAS_SESSION if has_session else {})
         try:
             refusals = json.loads(self._post(batch, headers, timeout))["refused"]

@@ -15,6 +15,7 @@ from ._outcome import Outcome
 from ._spool import Spool
 
 MOST_WAITING = 100 * BATCH
+_LARGEST = 1e15  # The ledger refuses a larger value, which must not keep out a later one meanwhile.
 _GATHER = 0.1  # seconds for which a batch fills, and the most between two of a backlog
 _EARN_A_BATCH = BATCH // 4  # new outcomes, so that a backlog goes four times as fast as they come
 _RETRY = 1.0  # seconds between tries
@@ -58,6 +59,10 @@ class Sender:
             start("ebb-outcomes", self._send_all)  # If it cannot, the next record or the exit sends it.
 
     def _admit(self, outcome: Outcome) -> bool:
+        if abs(float(outcome.value)) > _LARGEST:
+            self.refused += 1
+            log(logging.ERROR, "ebb: the outcome %s is refused, since it is beyond %g", float(outcome.value), _LARGEST)
+            return False
         if outcome.key in self._waiting:
             return False
         self._since_batch += 1

@@ -25,6 +25,10 @@ final class Outcomes {
   static final int MOST_WAITING = 100 * BATCH;
   /** New outcomes that earn a backlog one batch, so that it goes four times as fast as they come. */
   private static final int EARN_A_BATCH = BATCH / 4;
+  /** The most for the tokens and names in one post. A server takes a body of 4 MiB. */
+  private static final int MOST_BYTES = 3 << 20;
+  /** The ledger refuses a larger value, which must not keep out a later one meanwhile. */
+  private static final double LARGEST = 1e15;
   private static final long GATHER = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long RETRY = TimeUnit.SECONDS.toNanos(1);
   /** After so long, sending and closing go on without the disk. */
@@ -63,7 +67,9 @@ final class Outcomes {
       return;
     }
     Outcome outcome = Outcome.of(token, name, value);
-    if (mutex.get(() -> enqueue(outcome))) {
+    if (Math.abs(value) > LARGEST) {
+      Background.LOG.log(Level.ERROR, "ebb: the outcome " + value + " is refused, since it is beyond " + LARGEST);
+    } else if (mutex.get(() -> enqueue(outcome))) {
       spool.keep(outcome);
     }
   }
@@ -220,6 +226,11 @@ final class Outcomes {
 
   /** Returns the outcomes to send again. That is safe: an outcome counts once. */
   private List<Outcome> send(List<Outcome> outcomes) {
+    if (outcomes.size() > 1 && outcomes.stream().mapToInt(outcome -> outcome.key().length()).sum() > MOST_BYTES) {
+      List<Outcome> left = new ArrayList<>(send(outcomes.subList(0, outcomes.size() / 2)));
+      left.addAll(send(outcomes.subList(outcomes.size() / 2, outcomes.size())));
+      return left;
+    }
     List<String> objects = outcomes.stream().map(leftovers::firstValue).map(Outcome::json).toList();
     HttpRequest.Builder request = HttpRequest.newBuilder().timeout(Duration.ofSeconds(15))
         .header("Content-Type", "application/json").header("Ebb-Session", "1")

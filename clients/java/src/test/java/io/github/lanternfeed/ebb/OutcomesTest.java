@@ -101,6 +101,19 @@ final class OutcomesTest {
     }
   }
 
+  void testLongJunkTokensAreSentInPostsThatAServerTakes() throws Exception {
+    Files.writeString(folder.resolve("1-a.outcomes"), Outcome.of("\0".repeat(2000), "", 1).line().repeat(400));
+    start();
+    check(bodies.poll(PATIENCE.toSeconds(), TimeUnit.SECONDS).length() < 4 << 20, true);
+  }
+
+  void testAValueThatIsTooLargeKeepsOutNoLaterOne() throws Exception {
+    start();
+    outcomes.add("t", "", 1e300);
+    outcomes.add("t", "", 1);
+    expect(one("t"));
+  }
+
   void testADamagedOrCutLineCostsOnlyItself() throws Exception {
     Files.writeString(folder.resolve("1-a.outcomes"), "1 " + one("a") + "\n2 " + one("\0") + "\n3 " + one("b") + "\n4");
     start();
