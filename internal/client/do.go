@@ -43,7 +43,7 @@ func Do[T any](ctx context.Context, c *Client, in choose.Input, arrived time.Tim
 	if remote != nil {
 		seat = remote.Seat
 	} else {
-		seat = c.room.Enter(now, in.Endpoint, signsOf(ctx, in.User, arrived))
+		seat = c.room.Enter(now, start, in.MeasuredAs(), signsOf(ctx, in.User, arrived))
 		defer func() { c.room.Leave(mono.Quick(), &seat, reply.Held) }()
 	}
 	seat.Tell(&in)
@@ -57,13 +57,13 @@ func Do[T any](ctx context.Context, c *Client, in choose.Input, arrived time.Tim
 	var extra *race[T]
 	if d.Plan != nil || d.Book != nil {
 		extra = startRace(ctx, c, &in, &d, start, plans)
-		extra.spare = seat.Spare
+		extra.place = seat.Place
 		defer extra.end()
 	}
 
 	var err error
-	if isWatched(&d, &in) {
-		res.Value, err = watched(ctx, c, in.Endpoint, baseline)
+	if isWatched(&d) {
+		res.Value, err = watched(ctx, c, in.MeasuredAs(), baseline)
 	} else {
 		res.Value, err = baseline(ctx)
 	}
