@@ -124,6 +124,17 @@ def test_outcomes_that_the_ledger_never_takes_make_room_for_new_ones(ledger, mon
     assert not recorder.close() and recorder.dropped == 1
 
 
+def test_junk_keeps_out_no_sound_outcome(ledger):
+    recorder = Outcomes(ledger.url)
+    with recorder._sender.get()._changed:  # They are all one batch.
+        for junk in range(400):
+            recorder.record(f"{junk}" + "\u00e9" * 2000, 1)
+        recorder.record("t", 1e300)
+        recorder.record("t", 2)
+    assert recorder.close() and ledger.last[-1] == {"token": "t", "outcome": 2}
+    assert len(json.dumps(ledger.last)) < 4 << 20
+
+
 def test_a_backlog_waits_for_its_time_for_new_outcomes_or_for_close(ledger, monkeypatch):
     recorder, batch, tokens = Outcomes(ledger.url), outcomes.BATCH, map(str, itertools.count())
     changed = recorder._sender.get()._changed
@@ -209,6 +220,29 @@ def test_an_agent_that_restarts_gets_the_outcomes_of_a_process_that_ended_meanwh
             await_empty(spool)
         agent.shutdown()
     assert set(agent.tokens) == {"last"} and not any(spool.iterdir())
+
+
+def test_an_exit_sends_a_backlog_for_as_long_as_the_ledger_takes_it(ledger, spool):
+    code = f"""if True:
+        import ebb, sys
+        ebb.outcomes._sender._STALL = ebb.outcomes._sender._BACKLOG_AT_EXIT = {PATIENCE}
+        ebb.outcomes._sender._GATHER = ebb.outcomes._sender._EARN_A_BATCH = 100_000
+        ebb.outcomes._spool._MOST_CREDIT = 0
+        client = ebb.aio.Client(sys.argv[1])
+        for token in range(100_000):
+            client.record(str(token), 1)
+    """
+    subprocess.run([sys.executable, "-c", code, ledger.url.removeprefix("http://")], check=True)
+    until(lambda: len(set(ledger.tokens)) == 100_000)
+
+
+def test_an_exit_posts_what_waits_behind_an_unanswered_batch(agent):
+    code = "import ebb, sys; c = ebb.aio.Client(sys.argv[1]); c.record('first', 1); input(); c.record('last', 1)"
+    with subprocess.Popen([sys.executable, "-c", code, agent.address], stdin=subprocess.PIPE) as process:
+        agent.sockets.append(agent.listener.accept()[0])
+        process.communicate(b"\n")
+    with agent.listener.accept()[0] as conn, conn.makefile("rb") as sent:
+        assert b'"last"' in sent.read()
 
 
 def until(done):

@@ -245,6 +245,26 @@ func TestAPeerKeepsLookingForALeaseThroughALongOutage(t *testing.T) {
 	}
 }
 
+func TestAPeerThatOnlySendsNoticesLeavesARelayThatLosesTheLedger(t *testing.T) {
+	for outage, leaves := range map[time.Duration]bool{firstRecordWait - time.Second: false, 2*firstRecordWait + time.Second: true} {
+		r, began := NewRoute(2, 1), mono.Time(time.Hour)
+		r.Next(began)
+		r.Connected(began)
+		var left bool
+		for since := time.Duration(0); since < time.Minute && !left; since += 50 * time.Millisecond {
+			now := began.Add(since)
+			action := r.Step(now)
+			if left = action == Move; action == Ask {
+				r.Heard(now, 4*time.Second)
+				r.NoLedger(now, since > 20*time.Second && since%(20*time.Second) < outage)
+			}
+		}
+		if left != leaves {
+			t.Errorf("with outages of %v, leaving is %v", outage, left)
+		}
+	}
+}
+
 func TestAPeerTurnsBackAtOnceFromAHomeWithNoLedger(t *testing.T) {
 	r := NewRoute(3, 1)
 	r.Next(0)
@@ -255,7 +275,7 @@ func TestAPeerTurnsBackAtOnceFromAHomeWithNoLedger(t *testing.T) {
 		r.Connected(now)
 		r.Step(now)
 		r.Heard(now, 4*time.Second)
-		if r.NoLedger(true); r.Step(now) != want {
+		if r.NoLedger(now, true); r.Step(now) != want {
 			t.Errorf("it did not choose %v", want)
 		}
 	}
@@ -311,7 +331,7 @@ func TestAPeerSpendsNoTimeOnASecondRelayWithNoLedger(t *testing.T) {
 		r.Connected(now)
 		r.Step(now)
 		r.Heard(now, 4*time.Second)
-		r.NoLedger(r.at != 2)
+		r.NoLedger(now, r.at != 2)
 		return r.at, r.Step(now)
 	}
 	expect := func(now mono.Time, when string, first int) {
