@@ -1,5 +1,7 @@
 # A request takes a used connection only if it would directly
 
+Borrowing was [later removed](bugs/bug-caller-gets-anothers-answer.md), since it gave callers each other's answers.
+
 ## The problem
 
 A backend may close an idle connection just as a request is sent on it. The sender cannot tell whether the request ran. The front has got this wrong in both ways:

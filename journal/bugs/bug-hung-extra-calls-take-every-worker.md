@@ -15,6 +15,6 @@ A review, also by a model, found that warm-up calls were not counted as extra wo
 
 **Rejected.** Half-closing at the timeout, and freeing the slot when the backend closes: uvicorn and Node close at once, while the handler is still blocked.
 
-**Tests.** `TestAHungCallKeepsItsSlotWhileBaselineSharesTheBackend`, `TestAHungCallIsHungUpOnWhereThereIsNoBaseline` and `TestAWaitOnAStreamIsRationed` in `internal/host/proxy`.
+**Tests.** `TestAHungCallKeepsItsSlotWhileBaselineSharesTheBackend`, `TestAFirstWarmUpIsHungUpOnWhereThereIsNoBaseline` and `TestAWaitOnAStreamIsRationed` in `internal/host/proxy`.
 
 **Cost.** A call that the backend never ends takes a slot until the backend restarts. The log says so.

@@ -230,3 +230,16 @@ func TestAnIdleConnectionThatTheBackendClosesIsClosed(t *testing.T) {
 	_ = w.server.(*net.TCPConn).CloseWrite()
 	awaitIdle(t, w.front, 0)
 }
+
+func TestACallAvoidsTheConnectionOfARefusal(t *testing.T) {
+	_, addr := startFront(t, serveTCP(t, func(server *net.TCPConn) {
+		in := bufio.NewReader(server)
+		_, _ = http.ReadRequest(in)
+		_, _ = io.WriteString(server, "HTTP/1.1 401 No\r\nContent-Length: 2\r\n\r\nno")
+		_, _ = in.Peek(1) // Its close crosses the next request.
+	}), ebbtest.Baseline(t))
+	w := caller(t, addr)
+	for range 3 {
+		w.send(emptyPost).wantKept(t, "no")
+	}
+}

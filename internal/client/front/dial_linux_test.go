@@ -80,3 +80,26 @@ func TestACallersRoundTripToConnectCountsTowardItsCutoff(t *testing.T) {
 		t.Errorf("%v %q", h, body)
 	}
 }
+
+func TestAConnectionThatAHoldGivesUpKeepsNoPort(t *testing.T) {
+	backend := listen()
+	defer backend.Close()
+	f, addr := startFront(t, backend.Addr().String(), holding(t, time.Hour, stuck))
+	var pool [2]wire
+	for i := range pool {
+		pool[i] = caller(t, addr).send(emptyPost)
+		pool[i].server = must(backend.Accept())
+		t.Cleanup(func() { pool[i].server.Close() })
+		pool[i].expect(t, emptyPost)
+		_, _ = io.WriteString(pool[i].server, lightAnswer)
+		awaitHolds(t, f, 1)
+	}
+	// After a plain close, which leaves the port waiting, the backend's end would still be connected.
+	eventually(t, "a reset", func() (reset bool) {
+		_ = must(pool[0].server.(*net.TCPConn).SyscallConn()).Control(func(fd uintptr) {
+			_, err := syscall.Getpeername(int(fd))
+			reset = errors.Is(err, syscall.ENOTCONN)
+		})
+		return reset
+	})
+}

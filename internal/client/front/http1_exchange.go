@@ -219,11 +219,8 @@ func (x *exchange) backendCloses() bool { return x.response.last || x.response.l
 // crossing the backend's close than it would directly. The caller then sees what it would have seen, and retries as it would have.
 func (x *exchange) fits(conn *backendConn) bool {
 	succeeded := conn.answer.status < http.StatusMultipleChoices // Some servers close after a refusal without saying so.
-	return (succeeded || !x.hasSideEffects()) && !conn.mayTimeOut(time.Now(), x.answered)
-}
-
-func (x *exchange) hasSideEffects() bool {
-	return x.call == nil && x.request.method != http.MethodGet && x.request.method != http.MethodHead
+	callerRepeats := x.request.method == http.MethodGet || x.request.method == http.MethodHead
+	return (succeeded || callerRepeats) && !conn.mayTimeOut(time.Now(), x.answered)
 }
 
 // giveBack waits for the upload, and parts with the backend's connection. ending is io.EOF after a whole answer.

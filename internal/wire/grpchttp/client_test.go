@@ -73,7 +73,7 @@ func ask(ctx context.Context, c *Client, method string, md metadata.MD) (Answer,
 }
 
 func textOf(a Answer) string {
-	return fmt.Sprint(map[string][]string(a.Header), map[string][]string(a.Trailer), a.Message)
+	return fmt.Sprint(map[string][]string(a.Header), map[string][]string(a.Trailer), string(a.Message))
 }
 
 func TestACallEndsAsItDoesWithGRPCsOwnClient(t *testing.T) {
