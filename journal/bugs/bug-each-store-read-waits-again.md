@@ -12,4 +12,4 @@
 
 **Rejected:** Dividing by the square root. A plan that reads without a pause is met at every trip.
 
-**Cost:** The case's plan, whose reads are all over the new limit, is served 0.6 times a second.
+**Cost:** The case's plan, whose reads are all over the new limit, is served 0.6 times a second. A Python baseline that was nothing but 20 `GET`s nearly closed its store, since a twentieth of its allowance is less than the client's own noise. An endpoint with `allow_slower_p99` keeps the undivided limit.

@@ -75,6 +75,9 @@ func (b *Brain) ownStoreNeed(store string) (need StoreNeed) {
 		if t := b.endpoints[name]; t != nil && t.Low.P99 > 0 {
 			// Each baseline counts by its trips, since those that make the most are in the tail.
 			span, trips := window.Span(t.Low.P50, t.Low.P99), max(ratio(r.squares, r.trips), 1)
+			if b.cfg.Endpoint(name).AllowSlowerP99 { // That every trip meets a slow read is the worst case, which only the promise on p99 needs.
+				trips = 1
+			}
 			need = need.With(StoreNeed{span, time.Duration(float64(span) / trips), s.quickest})
 		}
 	}

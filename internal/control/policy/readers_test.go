@@ -31,4 +31,7 @@ func TestABaselinesRoundTripsShareOneAllowance(t *testing.T) {
 	w.rate = 600
 	w.within("a slow read", w.runReaders(6*time.Second, time.Millisecond, 5), 4.1/5, 6.0/5)
 	w.within("one at which a plan gives up", float64(w.out.Terms.Pools[0].SlowLoneReadUs)/1e3, 4.1, 6)
+
+	w.brain.SetConfig(w.now, w.parse(onAStore+"\nendpoints: {"+w.out.Terms.Endpoints[0].Name+": {cutoff: 1s, allow_slower_p99: true}}"))
+	w.within("a slow read, where p99 may rise", w.runReaders(time.Second, time.Millisecond, 5), 4.1, 6)
 }
