@@ -121,13 +121,14 @@ class Sender:
             self._log_dropped()
 
     def _post_the_rest(self) -> None:
-        give_up = time.monotonic() + _LAST_POSTS_WITHIN
-        if self._looking.locked() and not self._leftovers.known.is_set():
+        if self._looking.locked() and not self._leftovers.known.wait(_DISK_WITHIN):
             return  # They could overtake earlier values.
         rest = [self._leftovers.first_value(each) for each in list(self._waiting.values())[: _LAST_POSTS * BATCH]]
-        while rest and (left := give_up - time.monotonic()) > 0:
-            self._ledger.post_and_leave(rest[:BATCH], left)
-            del rest[:BATCH]
+        give_up = time.monotonic() + _LAST_POSTS_WITHIN
+        for at in range(0, len(rest), BATCH):
+            self._ledger.post_and_leave(rest[at : at + BATCH], _LAST_POSTS_WITHIN)
+            if time.monotonic() > give_up:
+                break
 
     def _await_ledger(self, timeout: float) -> bool:
         leftovers_due = time.monotonic() + min(timeout, _DISK_WITHIN)
