@@ -10,8 +10,11 @@ import (
 const (
 	// The gap between plans starts at firstGap. An order that met congestion doubles it, up to longestGap, but only once in oneQueue.
 	firstGap, longestGap, oneQueue = 50 * time.Millisecond, 2 * time.Second, 50 * time.Millisecond
-	// It is at least gapPerExcess times the congestion, since each of many thin clients hears too seldom for doubling to keep up.
-	gapPerExcess = 32
+	// If congestion is back before the gap is down to recentGap, it is no lone pause. The gap is then at least gapPerExcess
+	// times the congestion, since each of many thin clients hears too seldom for doubling to keep up.
+	gapPerExcess, recentGap = 32, firstGap / 2
+	// In any case the very next plan waits drainPerExcess times the congestion, so that a queue can drain.
+	drainPerExcess = 4
 	// One that met none leaves gapKept of it. It ends under leastGap.
 	gapKept, leastGap = 0.875, 100 * time.Microsecond
 )
@@ -32,8 +35,11 @@ func (b *backoff) hear(now mono.Time, excess time.Duration, luck func() float64)
 	case excess <= 0:
 		b.gap.Store(int64(scale(gap, gapKept)))
 	case now.Sub(b.doubled) >= oneQueue:
-		gap, b.doubled = min(max(2*gap, firstGap, gapPerExcess*min(excess, longestGap)), longestGap), now
-		b.next.Store(int64(now.Add(scale(gap, 0.5+luck()))))
+		if gap > recentGap {
+			gap = max(2*gap, gapPerExcess*min(excess, longestGap))
+		}
+		gap, b.doubled = min(max(gap, firstGap), longestGap), now
+		b.next.Store(int64(now.Add(scale(max(gap, min(drainPerExcess*excess, longestGap)), 0.5+luck()))))
 		b.gap.Store(int64(gap))
 	}
 }

@@ -56,3 +56,15 @@ func TestManyClientsKeepTheirLinksQueueShortAndItsUseHigh(t *testing.T) {
 		}
 	}
 }
+
+func TestOnePauseOfARelayLeavesOnlyTheFirstGap(t *testing.T) {
+	var b backoff
+	now := mono.Time(time.Hour)
+	for excess := 300 * ms; excess > 0; excess -= 10 * ms { // The orders that waited are answered together.
+		now = now.Add(ms)
+		b.hear(now, excess, func() float64 { return 0.5 })
+	}
+	if now = now.Add(drainPerExcess * 300 * ms); !b.admits(now) || !b.admits(now.Add(firstGap)) {
+		t.Errorf("the gap is %v", time.Duration(b.gap.Load()))
+	}
+}
