@@ -14,9 +14,11 @@ An outcome must outlive `os._exit` on the next line, so `record` cannot return b
 | A writer thread that nobody waits for | Not built. It loses the last outcomes before `os._exit`. |
 | **A writer thread, and a bounded wait for it** | Chosen. |
 
-A wait lasts 50 ms at most, and after one that ran out nobody waits until that write is done. Waits beyond 1 ms share 250 ms of credit, which returns at 1% of the time. With none left nobody waits.
+A wait lasts 50 ms at most, and after one that ran out nobody waits until that write is done. Waits beyond 1 ms share 100 ms of credit, which returns at 0.1% of the time. With none left nobody waits.
 
-The first version always waited its 1 ms. Beside a Python thread that computes, that gave up the interpreter for 5.4 ms in every `record`.
+The first version always waited its 1 ms. Beside a Python thread that computes, that gave up the interpreter for 5.4 ms in every `record`. With a credit of 1% of the time, a tenth of the records of a busy gunicorn worker still waited 3.5 ms.
+
+It also gave an exit just one try of 0.1 s. A tester, which is a model, showed that a job then left 25,000 of 30,000 outcomes in a spool that may end with it. So an exit sends a backlog for as long as that is taken, and posts the rest without awaiting an answer. Those stay in the file too.
 
 A process has one locked file. It is written anew when most of it has been answered, and deleted when all has. Taking other processes' files into one's own was rejected: each recycled worker would copy the whole backlog.
 
@@ -26,11 +28,11 @@ A process has one locked file. It is written anew when most of it has been answe
 
 | | 0.4, median | 0.4, p99 | Now, median | Now, p99 |
 |---|---|---|---|---|
-| Java | 8 to 12 | 75 to 91 | 124 to 133 | 381 to 2,498 |
-| Python | 8 to 15 | 44 to 47 | 113 to 132 | 257 to 1,391 |
-| Python, beside a thread that computes | 33 to 51 | 97 to 113 | 75 to 81 | 15,707 to 16,509 |
+| Java | 8 to 12 | 75 to 91 | 117 to 121 | 306 to 316 |
+| Python | 8 to 15 | 44 to 47 | 101 to 132 | 197 to 257 |
+| Python, beside a thread that computes | 33 to 51 | 97 to 113 | 52 to 60 | 10,548 to 10,637 |
 
-The last p99 is the credit being spent, in a run of 500 calls. The ledger gets the same batches as before, and after a sudden end some duplicates.
+The last p99 is the credit being spent, in a run of 500 calls. An earlier run on busier cores had a p99 of 2,498 in Java and 1,391 in Python. The ledger gets the same batches as before, and after a sudden end some duplicates.
 
 ## What can still be lost
 

@@ -15,10 +15,14 @@ from ._outcome import Outcome
 from ._spool import Spool
 
 MOST_WAITING = 100 * BATCH
+_LARGEST = 1e15  # The ledger refuses a larger value, which must not keep out a later one meanwhile.
 _GATHER = 0.1  # seconds for which a batch fills, and the most between two of a backlog
 _EARN_A_BATCH = BATCH // 4  # new outcomes, so that a backlog goes four times as fast as they come
 _RETRY = 1.0  # seconds between tries
 _LOOK_EVERY = 10.0  # seconds between looks for what other processes have left
+_BACKLOG_AT_EXIT = 10.0  # seconds for which an exit goes on sending a backlog
+_STALL = 1.0  # seconds with no outcome taken, after which that is not worth waiting for
+_LAST_POSTS, _LAST_POSTS_WITHIN = 10, 0.1  # batches, and seconds for all of them
 _DISK_WITHIN = 1.0  # seconds after which sending, closing and ending go on without the disk
 
 
@@ -37,6 +41,7 @@ class Sender:
         self._sending, self._closed = threading.Lock(), False
         self._since_batch = 0  # outcomes recorded
         self._hurry_until = 0.0
+        self._moved = 0.0  # when an outcome last found none waiting, or the ledger took one
         self._looking, self._look_now = threading.Lock(), threading.Event()
 
     def record(self, outcome: Outcome) -> None:
@@ -54,6 +59,10 @@ class Sender:
             start("ebb-outcomes", self._send_all)  # If it cannot, the next record or the exit sends it.
 
     def _admit(self, outcome: Outcome) -> bool:
+        if abs(float(outcome.value)) > _LARGEST:
+            self.refused += 1
+            log(logging.ERROR, "ebb: the outcome %s is refused, since it is beyond %g", float(outcome.value), _LARGEST)
+            return False
         if outcome.key in self._waiting:
             return False
         self._since_batch += 1
@@ -67,6 +76,8 @@ class Sender:
                 return False
             # The ledger may never take this one, as when its cluster is gone.
             self._waiting.pop(self._again.popleft()[1].key, None)
+        if not self._waiting:
+            self._moved = time.monotonic()
         self._new.append(outcome)
         self._waiting[outcome.key] = outcome
         return True
@@ -91,11 +102,16 @@ class Sender:
 
     def finish(self, patience: float) -> None:
         """Runs when the process has nothing else left to do. Its spool may end with its container."""
-        give_up = time.monotonic() + patience
+        began = time.monotonic()
         with self._lock:
-            self._hurry(patience)
-        self._send_all(give_up)
-        self._await_ledger(give_up - time.monotonic())
+            self._hurry(_BACKLOG_AT_EXIT)
+            while len(self._waiting) > BATCH:
+                if (wait := min(began + _BACKLOG_AT_EXIT, self._moved + _STALL) - time.monotonic()) <= 0:
+                    break
+                self._changed.wait(wait)
+        self._send_all(began + patience)
+        if not self._await_ledger(began + patience - time.monotonic()):
+            self._post_the_rest()
         saved_in, left = self._spool.settle(_DISK_WITHIN), len(self._waiting)
         if left and saved_in:
             log(logging.WARNING, "ebb: leaving %d outcomes in %s, for the next process to send", left, saved_in)
@@ -103,6 +119,16 @@ class Sender:
             log(logging.ERROR, "ebb: ending with %d outcomes that could be neither sent nor saved", left)
         if self.dropped:
             self._log_dropped()
+
+    def _post_the_rest(self) -> None:
+        if self._looking.locked() and not self._leftovers.known.wait(_DISK_WITHIN):
+            return  # They could overtake earlier values.
+        rest = [self._leftovers.first_value(each) for each in list(self._waiting.values())[: _LAST_POSTS * BATCH]]
+        give_up = time.monotonic() + _LAST_POSTS_WITHIN
+        for at in range(0, len(rest), BATCH):
+            self._ledger.post_and_leave(rest[at : at + BATCH], _LAST_POSTS_WITHIN)
+            if time.monotonic() > give_up:
+                break
 
     def _await_ledger(self, timeout: float) -> bool:
         leftovers_due = time.monotonic() + min(timeout, _DISK_WITHIN)
@@ -158,6 +184,8 @@ class Sender:
                     else:
                         self._waiting.pop(outcome.key, None)
                 self._changed.notify_all()
+                if len(again) < len(batch):
+                    self._moved = time.monotonic()
                 if not self._waiting:
                     self._hurry_until = 0.0
                 if again and len(again) == len(batch):
