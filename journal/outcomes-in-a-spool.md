@@ -34,6 +34,8 @@ A process has one locked file. It is written anew when most of it has been answe
 
 The last p99 is the credit being spent, in a run of 500 calls. An earlier run on busier cores had a p99 of 2,498 in Java and 1,391 in Python. The ledger gets the same batches as before, and after a sudden end some duplicates.
 
+All of the clients' fixes together changed what a request with no plan pays, at the median, from 106 to 110 µs with threads, 88 to 103 with asyncio, and 22 to 33 in Java. That is one run each of `bench/agent/speed.py`, with the same agent, on a shared machine.
+
 ## What can still be lost
 
 - Outcomes that are neither written nor sent when a process ends suddenly, while `record` has stopped waiting.
