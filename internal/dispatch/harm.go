@@ -33,8 +33,10 @@ type harm struct {
 	clients int
 	inbox   *meter.Merger
 	// scope is nil until a client has reported.
-	scope     *governor.Scope
-	tails     tails
+	scope *governor.Scope
+	tails tails
+	// plans are those that the clients have reported.
+	plans     []string
 	steppedAt mono.Time
 	// The clients are asked for a predecessor's state until asksUntil. The last report came at heardAt.
 	asksUntil, heardAt mono.Time
@@ -83,6 +85,7 @@ func (c *Cell) govern(h *harm) {
 	}
 	h.steppedAt = c.now
 	endpoints := h.inbox.Drain().GetClients().GetEndpoints()
+	c.followPlans(h, endpoints)
 	h.scope.Advance(governor.Step{Elapsed: elapsed, Covered: elapsed, Endpoints: endpoints, Hosts: c.reservedHosts()})
 
 	h.tails.learn(c.now, endpoints, c.busiest())

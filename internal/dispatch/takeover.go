@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternfeed/ebb/internal/control/governor"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -15,6 +16,8 @@ const (
 	askFor, awayAfter = 3 * time.Second, 2 * time.Second
 	// Every client is sent the state again and again, so what can be measured afresh gets only usualSaved bytes. All cuts fit in maxSaved.
 	usualSaved, maxSaved = 16 << 10, 384 << 10
+	// rememberedPlans is several times what a service can have at once.
+	rememberedPlans = 64
 )
 
 // save returns what a successor should know, encoded. If room is short, the levels go first, then the cutoffs, and then the cuts' evidence.
@@ -34,6 +37,23 @@ func (c *Cell) save(h *harm) []byte {
 	}
 	encoded, _ := proto.Marshal(saved) // Its names came in messages, so they are UTF-8.
 	return encoded
+}
+
+// followPlans gives a service the cuts of each plan that is new to it. The plan has those if its clients used to state another service.
+func (c *Cell) followPlans(h *harm, endpoints []*pb.EndpointReport) {
+	for _, e := range endpoints {
+		for _, count := range e.Plans {
+			if slices.Contains(h.plans, count.Plan) {
+				continue
+			}
+			h.plans = append(h.plans[max(len(h.plans)-rememberedPlans, 0):], count.Plan)
+			for _, other := range c.harms {
+				if other != h && slices.ContainsFunc(other.terms.GetCuts(), func(cut *pb.CutStatus) bool { return cut.Plan == count.Plan }) {
+					h.scope.Restore(governor.Only(other.scope.Save(), func(plan string) bool { return plan == count.Plan }))
+				}
+			}
+		}
+	}
 }
 
 // Memory is what a cell that has closed knew of harm. Its clients cannot keep that if they have all restarted.

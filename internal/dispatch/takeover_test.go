@@ -96,3 +96,17 @@ func TestEveryCutIsHandedOverHoweverLargeTheState(t *testing.T) {
 		}
 	}
 }
+
+func TestACutFollowsItsPlanToClientsOfAnotherService(t *testing.T) {
+	r := newRig(t)
+	saved, _ := proto.Marshal(&pb.SavedCell{Name: r.cfg.Name, Scope: &pb.SavedScope{Cuts: []*pb.SavedCut{
+		{Plan: "deep", Endpoint: "home", RestS: 20}, {Plan: "stays", Endpoint: "home", RestS: 20},
+	}}})
+	r.FromClient(r.time, r.client, &pb.FromClient{Report: &pb.ClientReport{Saved: saved}})
+	r.wait(time.Second)
+	r.Leave(r.time, r.client)
+	r.client = r.Join(r.time, r.client.Link, "feed")
+	if cuts := r.serve(time.Second, 40*ms, replica1, governor.Hosts{}).Cuts; len(cuts) != 1 || cuts[0].Plan != "deep" {
+		t.Errorf("the cuts are %v", cuts)
+	}
+}

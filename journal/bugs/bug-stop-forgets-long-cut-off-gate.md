@@ -6,8 +6,8 @@
 
 **Cause:** The roll dropped every silent gate after 9 s, since it could not tell one that had exited from one that was cut off.
 
-**Fix:** A relay says which it was. Only a gate that closed its connection while it was being heard is dropped so soon. The others stay on the roll, and so in the save, until they return, another gate has their address, or a day has passed. The latest 4,096 are kept.
+**Fix:** A relay says which it was. Only a gate that is [known to have ended](bug-reset-gate-counts-as-ended.md) is dropped so soon. The others stay on the roll, and so in the save, until they return, another gate has their address, or a day has passed. The latest 4,096 are kept.
 
-**Test:** `TestOnlyAGateThatSaysSoCountsAsStopped` in internal/control/lease, which used to require the forgetting, and `TestOnlyAGateThatClosesWhileItIsHeardHasEnded` in internal/control/fanout.
+**Test:** `TestOnlyAGateThatSaysSoCountsAsStopped` in internal/control/lease, which used to require the forgetting, and `TestAClosedConnectionAloneDoesNotShowThatAGateHasEnded` in internal/control/fanout.
 
-**Cost:** A host that vanishes counts as `unheard` for a day, and a new leader starts that day again. Nothing tells it from a partition. Without the bound, no stop after a crash would ever be confirmed at every gate.
+**Cost:** A host that vanishes counts as `unheard` for a day. Nothing tells it from a partition. Without the bound, no stop after a crash would ever be confirmed at every gate.

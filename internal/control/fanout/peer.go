@@ -75,7 +75,7 @@ type gate struct {
 	notice, leased, opportunistic bool
 	// left says that it has disconnected, and moving that it will be at another relay.
 	left, moving bool
-	// cutOff says that it has left, other than by closing a connection on which it was still being heard.
+	// cutOff says that it has left, and may be running still. One that gave notice and then closed its connection has ended.
 	cutOff bool
 	// delegated says that the leader needs none of its claims for now.
 	delegated bool
@@ -138,7 +138,7 @@ func (r *Relay) Leave(p *Peer, moving bool) {
 		return
 	}
 	if p.gate != nil {
-		p.gate.left, p.gate.moving, p.gate.cutOff = true, moving, moving || r.awake-p.heard > claimFor
+		p.gate.left, p.gate.moving, p.gate.cutOff = true, moving, moving || !p.gate.notice || r.awake-p.heard > claimFor
 		r.announce(p)
 	} else {
 		p.service.clients--
@@ -147,6 +147,20 @@ func (r *Relay) Leave(p *Peer, moving bool) {
 	last := (*peers)[len(*peers)-1]
 	last.index, (*peers)[p.index], (*peers)[len(*peers)-1] = p.index, last, nil
 	p.index, *peers = -1, (*peers)[:len(*peers)-1]
+}
+
+// Doubted returns the address of a gate that has left and may be running still, or else "".
+func (p *Peer) Doubted() string {
+	if p.gate == nil || !p.gate.cutOff || p.gate.moving {
+		return ""
+	}
+	return p.gate.hello.GetAddr()
+}
+
+// Ended notes that nothing listens at a doubted gate's address.
+func (r *Relay) Ended(p *Peer) {
+	p.gate.cutOff = false
+	r.announce(p)
 }
 
 // Renew takes in a renewal. Answer it with Grant.
@@ -227,7 +241,7 @@ func (r *Relay) announce(p *Peer) {
 	if formed == nil {
 		formed = r.directory.Record(g.hello.GetId()) // As its last relay had them.
 	}
-	if g.claim == nil || g.record != nil && g.record.GetUsable() == usable && g.record.GetMisfit() == misfit && g.record.GetKept() != g.left &&
+	if g.claim == nil || g.record != nil && g.record.GetUsable() == usable && g.record.GetMisfit() == misfit && g.record.GetKept() != g.left && g.record.GetCutOff() == g.cutOff &&
 		g.record.GetOpportunistic() == g.opportunistic && directory.SameCells(g.record, formed) {
 		return
 	}

@@ -70,9 +70,7 @@ func New(now mono.Time, o Office) *Leader {
 		book: lease.NewBook(now, o.Epoch, lease.VersionFrom(o.Saved.GetHorizon())), roll: lease.NewRoll(now, o.Epoch),
 		save: o.Saved, savedGates: o.Saved.GetGates(), terms: map[string]*terms{}, relays: map[uint64]relayZones{},
 	}
-	for _, gate := range l.savedGates {
-		l.roll.Expect(now, gate)
-	}
+	l.roll.Inherit(now, l.savedGates, o.Saved.GetGateAddrs(), o.Saved.GetGateLivesS())
 	l.Think(now)
 	return l
 }

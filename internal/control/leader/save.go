@@ -17,6 +17,7 @@ func (l *Leader) TakeSave() *ebbv1.PolicyState {
 	l.mu.Lock()
 	horizon, unrecorded := l.book.Horizon()
 	latest, gates := l.save, l.roll.Gates()
+	addrs, lives := l.roll.Describe()
 	same := slices.Equal(gates, l.savedGates)
 	needed := l.unsaved || unrecorded || !same
 	if l.unsaved = false; !same {
@@ -30,7 +31,7 @@ func (l *Leader) TakeSave() *ebbv1.PolicyState {
 		return nil
 	}
 	save := proto.CloneOf(cmp.Or(latest, &ebbv1.PolicyState{}))
-	save.Horizon, save.Gates = horizon.Proto(), gates
+	save.Horizon, save.Gates, save.GateAddrs, save.GateLivesS = horizon.Proto(), gates, addrs, lives
 	fitSave(save)
 	return save
 }

@@ -2,6 +2,7 @@ package lease
 
 import (
 	"cmp"
+	"hash/fnv"
 	"iter"
 	"slices"
 	"time"
@@ -45,9 +46,9 @@ type member struct {
 	// listed says that a relay is connected to it. Otherwise heard is when one last was, or it last claimed.
 	listed bool
 	heard  mono.Time
-	// From its record: its address, and whether it has closed its connection for good.
-	addr   string
-	closed bool
+	// From its record: a hash of its address, and for how long it counts once it is silent.
+	addr uint64
+	life time.Duration
 
 	license   license
 	leaseEnds mono.Time
@@ -64,7 +65,7 @@ func NewRoll(now mono.Time, epoch uint64) *Roll {
 
 func (r *Roll) member(id uint64) *member {
 	if r.members[id] == nil {
-		r.members[id], r.gates = &member{}, nil
+		r.members[id], r.gates = &member{life: lostLife}, nil
 	}
 	return r.members[id]
 }
@@ -139,10 +140,33 @@ func (r *Roll) List(now mono.Time, connected func(gate uint64) bool) {
 	}
 }
 
-// Locate notes a gate's address, and whether it is known to have closed.
-func (r *Roll) Locate(gate uint64, addr string, closed bool) {
+// Locate notes a gate's address, and whether it is known to have ended.
+func (r *Roll) Locate(gate uint64, addr string, ended bool) {
 	if m := r.members[gate]; m != nil {
-		m.addr, m.closed = addr, closed
+		hash := fnv.New64a()
+		hash.Write([]byte(addr))
+		if m.addr, m.life = hash.Sum64(), lostLife; ended {
+			m.life = doubtLife
+		}
+	}
+}
+
+// Describe returns what a successor needs to know when to forget each of [Roll.Gates].
+func (r *Roll) Describe() (addrs []uint64, livesS []uint32) {
+	for _, id := range r.Gates() {
+		m := r.members[id]
+		addrs, livesS = append(addrs, m.addr), append(livesS, uint32(max(m.life-max(r.confirmed.Sub(m.heard), 0), doubtLife).Seconds()))
+	}
+	return addrs, livesS
+}
+
+// Inherit expects a predecessor's gates, as it described them. One of 0.4 did not, and had not learned which had ended.
+func (r *Roll) Inherit(now mono.Time, gates, addrs []uint64, livesS []uint32) {
+	for i, gate := range gates {
+		m := r.member(gate)
+		if m.heard, m.life = now, doubtLife; i < min(len(addrs), len(livesS)) {
+			m.addr, m.life = addrs[i], time.Duration(livesS[i])*time.Second
+		}
 	}
 }
 
@@ -162,12 +186,12 @@ func (r *Roll) forget() {
 		r.gates = nil
 	}
 	var lost []uint64
-	taken := map[string]bool{}
+	taken := map[uint64]bool{}
 	for id, m := range r.members {
 		switch silent := r.confirmed.Sub(m.heard); {
 		case m.listed:
-			taken[m.addr] = m.addr != ""
-		case silent > Max && r.idle(m), silent > doubtLife && (m.relay || m.closed), silent > lostLife:
+			taken[m.addr] = m.addr != 0
+		case silent > Max && r.idle(m), silent > doubtLife && m.relay, silent > m.life:
 			drop(id)
 		case silent > doubtLife:
 			lost = append(lost, id)

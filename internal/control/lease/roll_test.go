@@ -1,6 +1,8 @@
 package lease
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 )
@@ -72,5 +74,26 @@ func TestOnlyAGateThatSaysSoCountsAsStopped(t *testing.T) {
 	b.Confirm(at(lostLife + 1))
 	if got := b.Progress(at(lostLife + 1)); got != (Progress{Complete: true}) {
 		t.Errorf("long after: %+v", got)
+	}
+}
+
+func TestASuccessorForgetsGatesWhenItsPredecessorWouldHave(t *testing.T) {
+	const ended, replaced, lost, replacement = 1, 2, 3, 4
+	first, next := NewRoll(at(0), 1), NewRoll(at(0), 2)
+	for gate, heard := range map[uint64]time.Duration{ended: lostLife - time.Minute, replaced: lostLife - time.Minute, lost: 0} {
+		first.Grant(at(heard), 1, at(heard+Max), Claim{Holder: gate}, true)
+		first.Locate(gate, fmt.Sprint("a:", gate), gate == ended)
+	}
+	first.Confirm(at(lostLife - time.Minute))
+	addrs, lives := first.Describe()
+	next.Inherit(at(0), first.Gates(), addrs, lives)
+	next.Expect(at(0), replacement)
+	next.Locate(replacement, fmt.Sprint("a:", replaced), false)
+	next.List(at(0), func(gate uint64) bool { return gate == replacement })
+	if next.Confirm(at(2 * doubtLife)); !slices.Equal(next.Gates(), []uint64{lost, replacement}) {
+		t.Errorf("the roll has %v", next.Gates())
+	}
+	if next.Confirm(at(2 * time.Minute)); !slices.Equal(next.Gates(), []uint64{replacement}) {
+		t.Errorf("a day after the loss, the roll has %v", next.Gates())
 	}
 }

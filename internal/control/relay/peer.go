@@ -84,6 +84,9 @@ func (r *Relay) serve(ctx context.Context, raw net.Conn) {
 		r.update(func(mono.Time) {
 			r.core.Leave(p.state, errors.Is(err, errMoving) || ctx.Err() != nil)
 			delete(r.peers, p.state)
+			if addr := p.state.Doubted(); addr != "" {
+				r.wg.Go(func() { r.checkEnded(ctx, p.state, addr) })
+			}
 		})
 	}
 	if !errors.Is(err, errMoving) {

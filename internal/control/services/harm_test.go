@@ -10,6 +10,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/client/choose"
 	"github.com/lanternfeed/ebb/internal/control/cells"
+	"github.com/lanternfeed/ebb/internal/control/governor"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -135,5 +136,15 @@ func TestASafeStartsLimitHoldsWhileANewServicesTrafficSeemsThin(t *testing.T) {
 	w.run(3 * time.Second)
 	if w.run(time.Second); w.tenants[0].attempts > 30 {
 		t.Errorf("the plan has %v attempts a second", w.tenants[0].attempts)
+	}
+}
+
+func TestACutForAnotherServiceOutlastsTheLastNamedService(t *testing.T) {
+	const alone = "pools: {model: {kind: opportunistic}}\nplans:\n  a: {uses: {model: 20ms}, mode: live}\n"
+	w := newWorld(t, alone+"  b: {service: b, uses: {model: 20ms}}")
+	w.all.owner("a").HoldForOthers(governor.Held{Lasting: []*pb.SavedCut{{Plan: "a", Endpoint: "home", RestS: 20}}}, false)
+	w.apply(alone)
+	if s, _, _ := w.all.Status(w.now, ""); len(s.Cuts) != 1 {
+		t.Errorf("the cuts are %v", s.Cuts)
 	}
 }

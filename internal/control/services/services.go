@@ -159,7 +159,9 @@ func (a *All) handOut(now mono.Time, held map[string]*pb.Belongings) {
 		for to, part := range parts {
 			if to.name != from {
 				to.Adopt(now, part)
-			} else if len(parts) > 1 { // A plan that leaves has ended the verdicts that it shared with those that stay.
+			} else if len(parts) > 1 || len(a.list) == 1 && len(held) > 1 {
+				// A plan that leaves has ended the verdicts that it shared with those that stay.
+				// A service that is left alone must itself keep the cuts that were made for others.
 				to.Merge(now, &pb.Belongings{Plans: part.Plans, Governor: part.Governor})
 			}
 		}

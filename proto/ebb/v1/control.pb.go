@@ -848,7 +848,7 @@ type GateRecord struct {
 	Kept bool `protobuf:"varint,40,opt,name=kept,proto3" json:"kept,omitempty"`
 	// Its claims have running_plans, which those of 0.3 lack.
 	NamesRunningPlans bool `protobuf:"varint,60,opt,name=names_running_plans,json=namesRunningPlans,proto3" json:"names_running_plans,omitempty"`
-	// It has left its relay, and may well be running still: it fell silent, or was to move to another.
+	// It has left its relay, and may well be running still.
 	CutOff        bool `protobuf:"varint,70,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

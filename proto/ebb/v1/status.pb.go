@@ -1619,6 +1619,9 @@ type PolicyState struct {
 	Horizon *GrantVersion `protobuf:"bytes,21,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	// The gates that a stop must hear from, in order.
 	Gates []uint64 `protobuf:"fixed64,22,rep,packed,name=gates,proto3" json:"gates,omitempty"`
+	// For each of those: a hash of its address or 0, and for how much longer it counts if it stays silent.
+	GateAddrs  []uint64 `protobuf:"fixed64,42,rep,packed,name=gate_addrs,json=gateAddrs,proto3" json:"gate_addrs,omitempty"`
+	GateLivesS []uint32 `protobuf:"varint,43,rep,packed,name=gate_lives_s,json=gateLivesS,proto3" json:"gate_lives_s,omitempty"`
 	// The named services' states. The rest of this message is the default service's.
 	Services []*SavedService `protobuf:"bytes,40,rep,name=services,proto3" json:"services,omitempty"`
 	// No withdrawal is missing from the list. Otherwise a ceiling of 0 in the terms stands for one.
@@ -1779,6 +1782,20 @@ func (x *PolicyState) GetHorizon() *GrantVersion {
 func (x *PolicyState) GetGates() []uint64 {
 	if x != nil {
 		return x.Gates
+	}
+	return nil
+}
+
+func (x *PolicyState) GetGateAddrs() []uint64 {
+	if x != nil {
+		return x.GateAddrs
+	}
+	return nil
+}
+
+func (x *PolicyState) GetGateLivesS() []uint32 {
+	if x != nil {
+		return x.GateLivesS
 	}
 	return nil
 }
@@ -3349,7 +3366,7 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
 	"\x05share\x18\x03 \x01(\x01R\x05share\x12\x16\n" +
-	"\x06detail\x18\x04 \x01(\tR\x06detail\"\xef\x05\n" +
+	"\x06detail\x18\x04 \x01(\tR\x06detail\"\xb0\x06\n" +
 	"\vPolicyState\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12#\n" +
 	"\x05terms\x18\x02 \x01(\v2\r.ebb.v1.TermsR\x05terms\x12#\n" +
@@ -3371,7 +3388,11 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\bgovernor\x18\x12 \x01(\v2\x12.ebb.v1.SavedScopeR\bgovernor\x12\x14\n" +
 	"\x05epoch\x18\x14 \x01(\x04R\x05epoch\x12.\n" +
 	"\ahorizon\x18\x15 \x01(\v2\x14.ebb.v1.GrantVersionR\ahorizon\x12\x14\n" +
-	"\x05gates\x18\x16 \x03(\x06R\x05gates\x120\n" +
+	"\x05gates\x18\x16 \x03(\x06R\x05gates\x12\x1d\n" +
+	"\n" +
+	"gate_addrs\x18* \x03(\x06R\tgateAddrs\x12 \n" +
+	"\fgate_lives_s\x18+ \x03(\rR\n" +
+	"gateLivesS\x120\n" +
 	"\bservices\x18( \x03(\v2\x14.ebb.v1.SavedServiceR\bservices\x12+\n" +
 	"\x11lists_withdrawals\x18) \x01(\bR\x10listsWithdrawalsJ\x04\b\f\x10\rJ\x04\b\x10\x10\x11J\x04\b\x11\x10\x12\"\xfb\x01\n" +
 	"\n" +
