@@ -135,6 +135,9 @@ func (b *Brain) Adopt(now mono.Time, more *pb.Belongings) {
 func (b *Brain) Merge(now mono.Time, more *pb.Belongings) {
 	for _, other := range restoreAccounts(more.Plans) {
 		if own := b.accounts.find(other.name, other.version); own != nil {
+			if own.poolCosts == nil { // All its cost is then the other's, and follows a change of price as it did there.
+				own.poolCosts = other.poolCosts
+			}
 			if _, runs := own.allowance.Shown(); runs == 0 {
 				own.allowance, own.tested = other.allowance, other.tested
 			}
