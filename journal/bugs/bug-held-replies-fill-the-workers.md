@@ -8,7 +8,7 @@
 
 **Fix:** The agent runs [the SDK's rule](bug-held-replies-get-requests-shed.md) for each process. A hold is a debt, which a tenth of the idle time and 1% of the rest repay. An arrival during a hold shows that requests get in, and pays for ten gaps between arrivals. The agent counts requests as it reads their frames, since its goroutines would overlap those that did not.
 
-**Tests:** `TestHoldsNeitherShedNorQueueRequests` in internal/client/room. The case's p99 is 113 ms, against 111 in shadow, with no timeout.
+**Tests:** `TestHoldsNeitherShedNorQueueRequests` in internal/client/room. The case's p99 was 113 and 119 ms in two runs, against 111 and 112 in shadow, with no timeout.
 
 **Rejected:** A tenth of all time, which raised p99 by 46% where workers were 80% busy. Taking a peak of one request as the sign of such a worker, since one request may make two calls at once.
 

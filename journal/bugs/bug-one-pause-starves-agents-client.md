@@ -8,4 +8,4 @@
 
 **Fix:** A stall that overlaps the last one counted is the same stall. The agent dates it by when the reply left.
 
-**Tests:** `TestAProcessThatStallsHoldsItsPlansBack` in internal/client/choose. The case has no `starved` reply after the pause. It cannot judge any more, since it wants half of the replies enhanced, and [the bound on holds](bug-held-replies-get-requests-shed.md) leaves a quarter.
+**Tests:** `TestAProcessThatStallsHoldsItsPlansBack` in internal/client/choose. The case has no `starved` reply after the pause. It cannot judge any more, since it wants half of the replies enhanced, and [the bound on holds](bug-held-replies-get-requests-shed.md) left 25% and 35% in two runs.

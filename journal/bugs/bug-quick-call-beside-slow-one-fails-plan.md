@@ -6,8 +6,8 @@
 
 **Cause:** [The rule on late answers](bug-per-call-timeout-hides-fan-out-timeout.md) measured from the oldest open call's start.
 
-**Fix:** It measures from each call's own. A cancelled call's deadline also stops counting once the work has waited past it for another call.
+**Fix:** It measures from each call's own.
 
-**Tests:** `TestQuickCallsWithTimeoutsDoNotFailWorkThatAwaitsASlowerOne` in internal/base/extra.
+**Tests:** `TestASlowerCallBesideThemNeitherFailsNorExcusesCallsWithTimeouts` in internal/base/extra.
 
-**What remains:** Work that drops an answer at such a deadline, and then waits for a slower call, is not caught.
+**What failed:** Also forgetting a deadline once the work had waited past it for another call. [That served partial results](bug-slow-call-clears-fan-outs-timeout.md).

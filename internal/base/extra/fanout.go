@@ -34,9 +34,6 @@ func (f *Fanout) Ended(ctx context.Context, began, cutoff time.Time) {
 	own, limited := ctx.Deadline()
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if time.Now().After(f.due) { // The work has waited past that for this call, so it was not its cue.
-		f.due = time.Time{}
-	}
 	if f.open--; !limited || !cutoff.IsZero() && !own.Before(cutoff) {
 		return
 	}

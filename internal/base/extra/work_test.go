@@ -63,18 +63,20 @@ func TestAFanOutsTimeoutCountsThoughItsCallsContextsAreCancelled(t *testing.T) {
 	}
 }
 
-func TestQuickCallsWithTimeoutsDoNotFailWorkThatAwaitsASlowerOne(t *testing.T) {
-	for _, slow := range []time.Duration{3 * time.Second, 9 * time.Second} {
+func TestASlowerCallBesideThemNeitherFailsNorExcusesCallsWithTimeouts(t *testing.T) {
+	for whole, fails := range map[time.Duration]bool{time.Hour: false, 3 * time.Second: true} {
 		synctest.Test(t, func(t *testing.T) {
 			var calls Calls
-			go calls.Track(t.Context(), func() error { time.Sleep(slow); return nil }) //nolint:errcheck // Err has it.
+			go calls.Track(t.Context(), func() error { time.Sleep(7 * time.Second); return nil }) //nolint:errcheck // Err has it.
+			collecting, cancel := context.WithTimeout(t.Context(), whole)
+			defer cancel()
 			for range 2 {
-				ctx, cancel := context.WithTimeout(t.Context(), 2100*time.Millisecond)
-				_ = calls.Track(ctx, func() error { time.Sleep(min(slow/3, 2*time.Second)); return nil })
+				ctx, cancel := context.WithTimeout(collecting, 3500*time.Millisecond)
+				_ = calls.Track(ctx, func() error { time.Sleep(1400 * time.Millisecond); return nil })
 				cancel()
 			}
-			if time.Sleep(time.Minute); calls.Err() != nil {
-				t.Errorf("beside a call of %v: %v", slow, calls.Err())
+			if time.Sleep(time.Minute); (calls.Err() != nil) != fails {
+				t.Errorf("under a timeout of %v for both: %v", whole, calls.Err())
 			}
 		})
 	}
