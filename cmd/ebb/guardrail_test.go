@@ -118,6 +118,9 @@ func TestEachNameCountsOnceForATokenOverHTTP(t *testing.T) {
 	for _, fields := range []string{`"name": "likes", "outcome": 1`, `"name": "likes", "value": 1, "outcome": 1`, `"name": "likes"`, `"value": 1`} {
 		entries = append(entries, fmt.Sprintf(`{"token": %q, %s}`, token, fields))
 	}
+	for _, outcome := range []string{"77.5", "78.5"} {
+		entries = append(entries, fmt.Sprintf(`{"token": %q, "outcome": %s}`, token, outcome))
+	}
 	resp, err := http.Post(pilot.HTTP+"/v1/outcomes", "", strings.NewReader(`{"outcomes": [`+strings.Join(entries, ",")+`]}`))
 	must(0, err)
 	defer resp.Body.Close()
@@ -125,10 +128,10 @@ func TestEachNameCountsOnceForATokenOverHTTP(t *testing.T) {
 		Recorded, Duplicates int
 		Refused              []struct{ Reason string }
 	}
-	if must(0, json.NewDecoder(resp.Body).Decode(&reply)); fmt.Sprint(reply) != "{3 2 [{bad_name} {bad_name} {bad_outcome} {bad_outcome} {bad_outcome} {bad_outcome}]}" {
+	if must(0, json.NewDecoder(resp.Body).Decode(&reply)); fmt.Sprint(reply) != "{3 2 [{bad_name} {bad_name} {bad_name} {bad_name} {bad_outcome} {bad_outcome} {bad_outcome} {bad_outcome}]}" {
 		t.Errorf("got %+v", reply)
 	}
-	for name, outcome := range map[string]string{"watch_time": "70.5", "clicks": "71.5", "": "72.5", "likes": ""} {
+	for name, outcome := range map[string]string{"watch_time": "70.5", "clicks": "71.5", "": "77.5", "likes": ""} {
 		rows := project(expect(t, 0, "", "ledger", "export", "-", "--outcome="+name, "--server", pilot.Server), []string{"key", "outcome"})
 		key := must(ebb.TokenKey(token)) + ","
 		if rows = slices.DeleteFunc(rows, func(row string) bool { return !strings.HasPrefix(row, key) }); !slices.Equal(rows, []string{key + outcome}) {
