@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -18,7 +20,7 @@ import (
 
 // recorder takes batches of outcomes to the ledger through the client's relay. It knows a duplicate only within a batch.
 //
-// A batch is its sender's to repeat until it is answered. The agent keeps none.
+// A batch is its sender's to repeat until it is answered.
 type recorder struct {
 	*Agent
 	record  func(ctx context.Context, token, name string, outcome float64) error
@@ -42,21 +44,53 @@ func (a *Agent) outcomeHandler(record func(context.Context, string, string, floa
 	}
 }
 
-// Append gives a batch all of its time even if the sender hangs up, as one that exits does. Its spool may end with its container.
+// Append goes on with a batch whose sender hangs up, as one that exits does, until the agent ends.
+// That sender's spool may end with its container. Only a batch that finds room in time is kept so.
 func (r *recorder) Append(sender context.Context, entries []*pb.LedgerEntry) ([]pb.EntryStatus, error) {
-	deadline, _ := sender.Deadline()
-	ctx, cancel := context.WithDeadline(peer.ReturnForeign(r.ctx), deadline)
+	roomBy, _ := sender.Deadline()
+	outcomes, statuses, done := byOutcome(entries), make([]pb.EntryStatus, len(entries)), make(chan error, 1)
+	if err := r.awaitRoom(roomBy, len(outcomes)); err != nil {
+		return nil, r.logged(entries, err)
+	}
+	ctx, cancel := context.WithCancel(peer.ReturnForeign(r.ctx))
+	r.busy.Add(1)
+	go func() {
+		defer r.busy.Add(-1)
+		defer cancel()
+		done <- r.logged(entries, r.recordAll(ctx, entries, outcomes, statuses))
+	}()
+	select {
+	case err := <-done:
+		return statuses, err
+	case <-sender.Done():
+	}
+	if errors.Is(sender.Err(), context.Canceled) {
+		return nil, sender.Err()
+	}
+	cancel()
+	return statuses, <-done
+}
+
+func (r *recorder) awaitRoom(deadline time.Time, records int) error {
+	ctx, cancel := context.WithDeadline(r.ctx, deadline)
 	defer cancel()
-	statuses, err := r.recordAll(ctx, entries)
+	if err := r.room.Acquire(ctx, int64(records)); err != nil {
+		return fmt.Errorf("earlier batches still await the ledger: %w", err)
+	}
+	return nil
+}
+
+func (r *recorder) logged(entries []*pb.LedgerEntry, err error) error {
 	if err != nil {
 		r.logging.Do(func() {
 			r.log.Error("the ledger has not taken a batch of outcomes", "outcomes", len(entries), "error", err)
 		})
 	}
-	return statuses, err
+	return err
 }
 
-func (r *recorder) recordAll(ctx context.Context, entries []*pb.LedgerEntry) ([]pb.EntryStatus, error) {
+// byOutcome returns the places of each outcome's values.
+func byOutcome(entries []*pb.LedgerEntry) [][]int {
 	type outcome struct{ token, name string }
 	places := make(map[outcome][]int, len(entries))
 	for i, e := range entries {
@@ -64,18 +98,19 @@ func (r *recorder) recordAll(ctx context.Context, entries []*pb.LedgerEntry) ([]
 		key := outcome{e.GetToken(), name}
 		places[key] = append(places[key], i)
 	}
-	if err := r.room.Acquire(ctx, int64(len(places))); err != nil {
-		return nil, fmt.Errorf("earlier batches still await the ledger: %w", err)
-	}
-	statuses := make([]pb.EntryStatus, len(entries))
+	return slices.Collect(maps.Values(places))
+}
+
+// recordAll sets the statuses, and gives back the batch's room.
+func (r *recorder) recordAll(ctx context.Context, entries []*pb.LedgerEntry, outcomes [][]int, statuses []pb.EntryStatus) error {
 	var records errgroup.Group
-	for _, same := range places {
+	for _, same := range outcomes {
 		records.Go(func() error {
 			defer r.room.Release(1)
 			return r.recordFirst(ctx, entries, same, statuses)
 		})
 	}
-	return statuses, records.Wait()
+	return records.Wait()
 }
 
 // recordFirst sets the statuses of the entries at some places, which are values of one outcome. The first that the ledger takes stands.

@@ -27,27 +27,26 @@ func post(ctx context.Context, to http.Handler, outcomes ...string) *httptest.Re
 	return w
 }
 
-func TestABatchHasItsWholeTimeAndNoMoreWhetherOrNotItsSenderHangsUp(t *testing.T) {
-	for outage, inTime := range map[time.Duration]bool{9 * time.Second: true, 20 * time.Second: false} {
-		for _, hangsUp := range []bool{true, false} {
-			synctest.Test(t, func(t *testing.T) {
-				var log strings.Builder
-				a, recorded := New(nil, slog.New(slog.NewTextHandler(&log, nil))), false
-				defer a.Close()
-				sender, hangUp := context.WithCancel(t.Context())
-				defer hangUp()
-				if hangsUp {
-					hangUp()
-				}
-				post(sender, a.outcomeHandler(func(ctx context.Context, _, _ string, _ float64) error {
-					recorded = wait.Sleep(ctx, outage)
-					return ctx.Err()
-				}), `{"token": "x", "outcome": 1}`)
-				if a.Drain(t.Context()); recorded != inTime || recorded != (log.Len() == 0) {
-					t.Errorf("outage: %v, hangs up: %v, recorded: %v, log: %q", outage, hangsUp, recorded, &log)
-				}
-			})
-		}
+func TestABatchIsTheAgentsOnlyIfItsSenderHangsUp(t *testing.T) {
+	const outage = 20 * time.Second
+	for _, hangsUp := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			var log strings.Builder
+			a, recorded := New(nil, slog.New(slog.NewTextHandler(&log, nil))), false
+			defer a.Close()
+			sender, hangUp := context.WithCancel(t.Context())
+			defer hangUp()
+			if hangsUp {
+				hangUp()
+			}
+			a.outcomeHandler(func(ctx context.Context, _, _ string, _ float64) error {
+				recorded = wait.Sleep(ctx, outage)
+				return ctx.Err()
+			})(httptest.NewRecorder(), httptest.NewRequestWithContext(sender, http.MethodPost, "/", strings.NewReader(`{"outcomes": [{"token": "x", "outcome": 1}]}`)))
+			if a.Drain(t.Context()); recorded != hangsUp || recorded != (log.Len() == 0) {
+				t.Errorf("hangs up: %v, recorded: %v, log: %q", hangsUp, recorded, &log)
+			}
+		})
 	}
 }
 
