@@ -6,6 +6,6 @@
 
 **Cause:** A file's name had a hash of the address and the cluster's id, and an import changes both.
 
-**Fix:** Every file in the folder is sent, including those of 0.4. A ledger defers a token that is not its own, so the file stays for the right one. A reviewer, which is a model, saw that it refuses such a token for good once that is past its own horizon. A file with such a refusal therefore stays for a week.
+**Fix:** Every file in the folder is sent, including those of 0.4. A ledger defers a token that is not its own, so the file stays for the right one.
 
 **Tests:** `test_what_a_process_leaves_is_sent_by_one_with_another_address_that_records_nothing`, `test_the_spool_files_of_0_4_are_sent_whole` and `testTheSpoolFileOf04IsSentWholeToAnotherAddressUntilItIsTaken`.

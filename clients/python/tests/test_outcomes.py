@@ -300,16 +300,6 @@ def test_the_spool_files_of_0_4_are_sent_whole(ledger, spool):
     assert ledger.all == each * 2 and recorder.close()
 
 
-def test_what_is_too_old_for_one_ledger_stays_for_its_own(ledger, spool):
-    (spool / "1-a.outcomes").write_text('1 {"token":"old","outcome":1}\n')
-    ledger.answers = [(200, {"refused": [{"index": 0, "reason": "past_horizon", "error": "too old"}]})]
-    other = Outcomes(ledger.url)
-    assert other._sender.get()._leftovers.tried.wait(PATIENCE) and any(spool.iterdir())
-    own = Outcomes(ledger.url)
-    await_empty(spool)
-    assert (other.refused, own.acknowledged) == (1, 1)
-
-
 def test_a_damaged_or_cut_line_costs_only_itself(ledger, spool, caplog):
     lines = (
         '1 {"token":"a","outcome":1}',

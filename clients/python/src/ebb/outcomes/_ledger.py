@@ -23,8 +23,6 @@ class Answer(NamedTuple):
     """The places in the batch of the outcomes to send again. That is safe: an outcome counts once."""
     acknowledged: int = 0
     refused: int = 0
-    too_old: bool = False
-    """Whether some were past the horizon, which a ledger says of other clusters' tokens too."""
 
 
 class Ledger:
@@ -43,8 +41,7 @@ class Ledger:
             half = len(batch) // 2
             first, rest = (self.send(part, timeout, has_session=has_session) for part in (batch[:half], batch[half:]))
             again = first.again + [half + place for place in rest.again]
-            counts = first.acknowledged + rest.acknowledged, first.refused + rest.refused
-            return Answer(again, *counts, first.too_old or rest.too_old)
+            return Answer(again, first.acknowledged + rest.acknowledged, first.refused + rest.refused)
         headers = self._headers | (_HAS_SESSION if has_session else {})
         try:
             refusals = json.loads(self._post(batch, headers, timeout))["refused"]
@@ -54,8 +51,7 @@ class Ledger:
         except (OSError, http.client.HTTPException, ValueError, LookupError, TypeError, AttributeError) as error:
             log(logging.WARNING, "ebb: the ledger has not taken %d outcomes: %r", len(batch), error)
             return Answer(list(range(len(batch))))
-        too_old = any(refusal.get("reason") == "past_horizon" for refusal in refusals)
-        return Answer(again, len(batch) - len(refusals), len(refusals) - len(again), too_old)
+        return Answer(again, len(batch) - len(refusals), len(refusals) - len(again))
 
     def post_and_leave(self, batch: list[Outcome], timeout: float) -> None:
         """Awaits no answer, so the batch is still the sender's. An agent keeps trying it if it has room."""

@@ -9,7 +9,7 @@ from collections import deque
 
 from ._folder import Folder
 from ._guest import let_go, log, start
-from ._ledger import ANSWER_WITHIN, Answer, Ledger
+from ._ledger import ANSWER_WITHIN, Ledger
 from ._leftovers import BATCH, Leftovers
 from ._outcome import Outcome
 from ._spool import Spool
@@ -175,7 +175,7 @@ class Sender:
         backlog = False
         while self._waiting and (left := give_up - time.monotonic()) > 0:
             batch = self._take_batch(backlog=backlog)
-            again = set(self._send(batch, min(left, ANSWER_WITHIN), self.has_session).again if batch else ())
+            again = set(self._send(batch, min(left, ANSWER_WITHIN), self.has_session) if batch else ())
             backlog, due = len(batch) == BATCH, time.monotonic() + _RETRY
             with self._lock:
                 for place, outcome in enumerate(batch):
@@ -191,19 +191,19 @@ class Sender:
                 if again and len(again) == len(batch):
                     self._changed.wait_for(lambda: len(self._new) >= BATCH, min(_RETRY, left))
 
-    def _send(self, batch: list[Outcome], timeout: float = ANSWER_WITHIN, has_session: bool = True) -> Answer:
+    def _send(self, batch: list[Outcome], timeout: float = ANSWER_WITHIN, has_session: bool = True) -> list[int]:
         answer = self._ledger.send(
             [self._leftovers.first_value(outcome) for outcome in batch], timeout, has_session=has_session
         )
         with self._lock:
             self.acknowledged += answer.acknowledged
             self.refused += answer.refused
-        return answer
+        return answer.again
 
     def _look(self) -> bool:
         if not self._leftovers.known.is_set():
             self._leftovers.learn()
-        return self._leftovers.send(self._send)
+        return self._leftovers.send(lambda batch: not self._send(batch))
 
 
 def _keep_looking(owner: "weakref.ref[Sender]", look_now: threading.Event) -> None:

@@ -15,30 +15,27 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** Sends the outcomes that other processes have left in the spool's folder, on a thread of its own. */
 final class Leftovers {
   /** Batches are spaced, so that a backlog does not crowd out baseline. */
   private static final long MILLIS_A_BATCH = 100;
   private static final long LOOK_EVERY_SECONDS = 10;
-  /** For so long, a file that is too old for this ledger may suit its own. */
-  private static final long KEPT_FOR_OTHERS_MILLIS = TimeUnit.DAYS.toMillis(7);
 
   private final SpoolFolder folder;
-  private final Function<List<Outcome>, Answer> ledger;
+  private final Predicate<List<Outcome>> sendWhole;
   /** The files that were there when this client began, and the earliest of their values. */
   private final Set<Path> earlierFiles = new HashSet<>();
   private final Map<String, Outcome> earliest = new ConcurrentHashMap<>();
-  private final Set<Path> forOthers = new HashSet<>();
   private final CountDownLatch known = new CountDownLatch(1);
   private final CountDownLatch tried = new CountDownLatch(1);
   private final Semaphore lookNow = new Semaphore(0);
   private volatile boolean closed;
 
-  Leftovers(SpoolFolder folder, Function<List<Outcome>, Answer> ledger) {
+  Leftovers(SpoolFolder folder, Predicate<List<Outcome>> sendWhole) {
     this.folder = folder;
-    this.ledger = ledger;
+    this.sendWhole = sendWhole;
   }
 
   /** Keeps an outcome from overtaking an earlier process's value for it. */
@@ -100,7 +97,7 @@ final class Leftovers {
 
   private List<Path> files() {
     try {
-      return folder.files().stream().filter(path -> !forOthers.contains(path)).toList();
+      return folder.files();
     } catch (IOException error) {
       if (known.getCount() > 0) {
         Background.LOG.log(Level.ERROR, "ebb: cannot look for saved outcomes in EBB_SPOOL: " + error);
@@ -135,17 +132,13 @@ final class Leftovers {
       int damaged = lines.size() - outcomes.size();
       Background.LOG.log(Level.ERROR, "ebb: {0} outcomes in {1} are damaged, and lost", damaged, file.path());
     }
-    Answer answer = new Answer(List.of(), false);
+    boolean whole = true;
     for (int at = 0; at < outcomes.size(); at += Outcomes.BATCH) {
       List<Outcome> batch = outcomes.subList(at, Math.min(at + Outcomes.BATCH, outcomes.size()));
-      answer = answer.and(closed ? new Answer(batch, false) : ledger.apply(batch));
+      whole &= !closed && sendWhole.test(batch);
       Thread.sleep(MILLIS_A_BATCH * batch.size() / Outcomes.BATCH);
     }
-    boolean whole = answer.again().isEmpty();
-    long age = System.currentTimeMillis() - Files.getLastModifiedTime(file.path()).toMillis();
-    if (whole && answer.tooOld() && age < KEPT_FOR_OTHERS_MILLIS) {
-      forOthers.add(file.path());
-    } else if (whole) {
+    if (whole) {
       Files.deleteIfExists(file.path());
     }
     return whole;

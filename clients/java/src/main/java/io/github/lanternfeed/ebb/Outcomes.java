@@ -55,7 +55,7 @@ final class Outcomes {
   Outcomes(Agent agent, SpoolFolder folder) {
     this.agent = agent;
     spool = new Spool(folder::newFile, waiting.values());
-    leftovers = new Leftovers(folder, this::send);
+    leftovers = new Leftovers(folder, batch -> send(batch).isEmpty());
     Background.thread("ebb-leftovers", leftovers::keepLooking).start();
     if (!Background.isExiting()) {
       Runtime.getRuntime().addShutdownHook(atExit);
@@ -172,7 +172,7 @@ final class Outcomes {
       while (mutex.get(this::keepsSending)) {
         mutex.await(isDue, GATHER);
         List<Outcome> batch = mutex.get(this::takeBatch);
-        List<Outcome> left = batch.isEmpty() ? batch : send(batch).again();
+        List<Outcome> left = batch.isEmpty() ? batch : send(batch);
         mutex.run(() -> settle(batch, left));
         isDue = batch.size() == BATCH ? this::isBacklogDue : this::isNewBatchDue;
         if (!left.isEmpty() && left.size() == batch.size()) {
@@ -224,10 +224,12 @@ final class Outcomes {
     mutex.signal();
   }
 
-  private Answer send(List<Outcome> outcomes) {
+  /** Returns the outcomes to send again. That is safe: an outcome counts once. */
+  private List<Outcome> send(List<Outcome> outcomes) {
     if (outcomes.size() > 1 && outcomes.stream().mapToInt(outcome -> outcome.key().length()).sum() > MOST_BYTES) {
-      int half = outcomes.size() / 2;
-      return send(outcomes.subList(0, half)).and(send(outcomes.subList(half, outcomes.size())));
+      List<Outcome> left = new ArrayList<>(send(outcomes.subList(0, outcomes.size() / 2)));
+      left.addAll(send(outcomes.subList(outcomes.size() / 2, outcomes.size())));
+      return left;
     }
     List<String> objects = outcomes.stream().map(leftovers::firstValue).map(Outcome::json).toList();
     HttpRequest.Builder request = HttpRequest.newBuilder().timeout(Duration.ofSeconds(15))
@@ -244,12 +246,11 @@ final class Outcomes {
         String why = refusals.get(0).get("error");
         Background.LOG.log(Level.ERROR, "ebb: the ledger refused {0} outcomes: {1}", refusals.size(), why);
       }
-      List<Outcome> left = refusals.stream().filter(refusal -> "true".equals(refusal.get("retry")))
+      return refusals.stream().filter(refusal -> "true".equals(refusal.get("retry")))
           .map(refusal -> outcomes.get(Integer.parseInt(refusal.get("index")))).toList();
-      return new Answer(left, refusals.stream().anyMatch(refusal -> "\"past_horizon\"".equals(refusal.get("reason"))));
     } catch (IOException | InterruptedException | RuntimeException error) {
       Background.LOG.log(Level.WARNING, "ebb: the ledger has not taken {0} outcomes: {1}", outcomes.size(), error);
-      return new Answer(outcomes, false);
+      return outcomes;
     }
   }
 }

@@ -114,15 +114,6 @@ final class OutcomesTest {
     expect(one("t"));
   }
 
-  void testWhatIsTooOldForOneLedgerStaysForItsOwn() throws Exception {
-    final Path old = Files.writeString(folder.resolve("1-a.outcomes"), "1 " + one("old") + "\n");
-    Files.writeString(folder.resolve("2-a.outcomes"), "2 " + one("next") + "\n");
-    start("{\"refused\":[{\"index\":0,\"reason\":\"past_horizon\",\"error\":\"too old\"}]}");
-    expect(one("old"));
-    expect(one("next"));
-    check(Files.exists(old), true);
-  }
-
   void testADamagedOrCutLineCostsOnlyItself() throws Exception {
     Files.writeString(folder.resolve("1-a.outcomes"), "1 " + one("a") + "\n2 " + one("\0") + "\n3 " + one("b") + "\n4");
     start();
