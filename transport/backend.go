@@ -8,6 +8,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"google.golang.org/grpc"
 )
 
 // lookupTimeout bounds what CheckBackend adds to a start.
@@ -28,6 +30,11 @@ func (c Config) DialBackendShowing(ctx context.Context, addr string, show func(s
 		return nil, err
 	}
 	return conn, nil
+}
+
+// BackendGRPCClient is GRPCClient for a model server. Each of its connections goes through wrap.
+func (c Config) BackendGRPCClient(addr string, wrap func(net.Conn) net.Conn) (*grpc.ClientConn, error) {
+	return c.toBackend().grpcClient(withHost(addr), nil, wrap)
 }
 
 // withHost takes a port alone to be on this machine.

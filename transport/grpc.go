@@ -15,6 +15,10 @@ import (
 // GRPCClient returns a gRPC client for a peer with one of the wanted roles. It reconnects quickly,
 // and its writes block, as gRPC's flow control expects.
 func (c Config) GRPCClient(addr string, want ...Role) (*grpc.ClientConn, error) {
+	return c.grpcClient(addr, want, func(conn net.Conn) net.Conn { return conn })
+}
+
+func (c Config) grpcClient(addr string, want []Role, wrap func(net.Conn) net.Conn) (*grpc.ClientConn, error) {
 	secure, err := c.tlsConfig(want)
 	if err != nil {
 		return nil, err
@@ -30,7 +34,7 @@ func (c Config) GRPCClient(addr string, want ...Role) (*grpc.ClientConn, error) 
 			if err != nil {
 				return nil, err
 			}
-			return c.wrap(conn, addr), nil
+			return wrap(c.wrap(conn, addr)), nil
 		}))
 }
 

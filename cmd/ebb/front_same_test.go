@@ -155,7 +155,7 @@ func variedGRPC(t *testing.T, addr string, rnd *rand.Rand, exclude bool) (string
 		grpc.WithUserAgent(oneOf(rnd, "tv-app/2", "shop")), grpc.WithAuthority(oneOf(rnd, addr, "kids.shop.example"))))
 	defer conn.Close()
 	md := metadata.Pairs("ebb-exclude", fmt.Sprint(exclude))
-	for _, pair := range [][]string{{"x-list", "b", "a, c"}, {"x-bin", "\x00\xff,", ""}, {"authorization", "Bearer x"}, {"empty", ""}, {"grpc-trace-bin", "\x00\x01"}, {"x-forwarded-for", "192.0.2.1"}} {
+	for _, pair := range [][]string{{"x-list", "b", "a, c"}, {"x-bin", "\x00\xff,", ""}, {"authorization", "Bearer x"}, {"cookie", "a=1; b=2"}, {"empty", ""}, {"grpc-trace-bin", "\x00\x01"}, {"x-forwarded-for", "192.0.2.1"}} {
 		if rnd.IntN(2) == 0 {
 			md[pair[0]] = pair[1:]
 		}

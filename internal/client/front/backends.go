@@ -119,6 +119,18 @@ func (b *backends) keepsFor(caller *visitor) bool {
 	return b.idle[caller] != nil
 }
 
+// longestIdle returns the host's caller whose connection has been idle longest, or nil.
+func (b *backends) longestIdle(host net.IP) (oldest *visitor) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for caller, conn := range b.idle {
+		if (oldest == nil || conn.used.Before(b.idle[oldest].used)) && caller.host().Equal(host) {
+			oldest = caller
+		}
+	}
+	return oldest
+}
+
 func (b *backends) idleCount() int {
 	b.mu.Lock()
 	defer b.mu.Unlock()

@@ -19,7 +19,6 @@ import (
 	"github.com/lanternfeed/ebb/internal/host/conduit"
 	"github.com/lanternfeed/ebb/internal/ops/trialca"
 	"github.com/lanternfeed/ebb/internal/ops/trialca/catest"
-	"github.com/lanternfeed/ebb/internal/wire/grpchttp"
 	"github.com/lanternfeed/ebb/transport"
 )
 
@@ -84,11 +83,11 @@ func FuzzAnyBytesEndCleanly(f *testing.F) {
 		[]byte("HTTP/1.1 100 Go\r\n\r\nHTTP/1.1 200 OK\r\nEbb-A: 1\r\n b\r\nContent-Length: 1\r\n\r\nyHTTP/1.1 200 OK\r\n\r\n"), true)
 	f.Add(append([]byte(http2.ClientPreface), frames(func(w *frameWriter) {
 		w.writeHeaders(http2.HeadersFrameParam{StreamID: 1}, appendFields(nil, http.Header{":method": {"POST"}, ":path": {predict}, "Content-Type": {"application/grpc"}, "Grpc-Timeout": {"1S"}}))
-		_ = w.WriteData(1, true, make([]byte, grpchttp.Prefix))
+		_ = w.WriteData(1, true, make([]byte, grpcPrefix))
 		_ = w.WriteWindowUpdate(1, 2)
 	})...), frames(func(w *frameWriter) {
 		w.writeHeaders(http2.HeadersFrameParam{StreamID: 1}, appendFields(nil, http.Header{":status": {"200"}, "Content-Type": {"application/grpc"}}))
-		_ = w.WriteDataPadded(1, true, make([]byte, grpchttp.Prefix), make([]byte, 3))
+		_ = w.WriteDataPadded(1, true, make([]byte, grpcPrefix), make([]byte, 3))
 		_ = w.WriteRSTStream(1, http2.ErrCodeNo)
 		_ = w.WriteGoAway(1, http2.ErrCodeNo, nil)
 	}), false)

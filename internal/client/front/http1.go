@@ -26,7 +26,7 @@ type http1 struct {
 	pipelined bool
 	// joining is set from a dial until the connection is known to be one of a pool's: see pools.
 	joining bool
-	// calledOnce is set while its only request is one on a route.
+	// calledOnce is set while its only request is one on a route, after which the caller could have stayed.
 	calledOnce bool
 }
 
@@ -78,6 +78,6 @@ func (h *http1) serveRequest() bool {
 		h.backends.oneShot.CompareAndSwap(h.requests == 2, false)
 	}
 	x.serve()
-	h.setup, h.answered, h.calledOnce = 0, time.Now(), h.requests == 1 && x.call != nil
+	h.setup, h.answered, h.calledOnce = 0, time.Now(), h.requests == 1 && x.call != nil && !x.closing
 	return !x.closing && x.upload.whole.Load() && errors.Is(x.ending, io.EOF)
 }

@@ -196,14 +196,14 @@ func (x *exchange) connect() (*backendConn, error) {
 			return nil, err
 		}
 		conn.release()
-		conn, x.joining = dialed, x.joining || conn == nil
+		conn, x.joining, x.reconnected = dialed, x.joining || conn == nil, conn == nil
 	}
 	// A first request that is on no route may be a health check, which is part of no pool.
 	if x.joining && x.keepsBackend() && (x.call != nil || x.requests > 1 || x.pools.churning(time.Now())) {
 		x.joining = false
 		x.pools.join(x.visitor, time.Now())
 	}
-	x.reconnected = x.requests == 1 && x.keepsBackend() && x.pools.churning(time.Now())
+	x.reconnected = x.reconnected && x.keepsBackend() && x.pools.churning(time.Now())
 	return conn, nil
 }
 

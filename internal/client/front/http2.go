@@ -16,7 +16,6 @@ import (
 	"golang.org/x/net/http2/hpack"
 
 	"github.com/lanternfeed/ebb/internal/host/conduit"
-	"github.com/lanternfeed/ebb/internal/wire/grpchttp"
 )
 
 const (
@@ -163,7 +162,8 @@ func (h *http2Pair) fromCaller(frame any, raw []byte) {
 		if f.ended() {
 			delete(h.uploads, f.StreamID)
 		}
-		h.toBackend.writeHeaders(http2.HeadersFrameParam{StreamID: f.StreamID, EndStream: f.ended(), Priority: f.priority}, h.forBackend(f.fields))
+		_, secure := h.caller.Conn.(*tls.Conn)
+		h.toBackend.writeHeaders(http2.HeadersFrameParam{StreamID: f.StreamID, EndStream: f.ended(), Priority: f.priority}, conduit.ForBackend(f.fields, secure))
 		return
 	case *http2.DataFrame:
 		if s := h.streams[f.StreamID]; s != nil {
@@ -219,16 +219,6 @@ func (h *http2Pair) reset(id uint32) (open bool) {
 		h.forget(s)
 	}
 	return open
-}
-
-// forBackend takes Ebb's fields out of a caller's, and states the scheme of the hop, since some servers refuse any other.
-func (h *http2Pair) forBackend(fields []hpack.HeaderField) []hpack.HeaderField {
-	if _, secure := h.caller.Conn.(*tls.Conn); secure {
-		for i, f := range fields {
-			fields[i] = conduit.InPlainText(f)
-		}
-	}
-	return withoutEbbFields(fields)
 }
 
 // passSettings turns pushes off, which would be streams that the caller did not open.
@@ -296,8 +286,8 @@ func (h *http2Pair) collect(s *stream, data []byte, end bool) {
 
 // statedSize is the size of a body that starts with data, or negative if the caller has not said.
 func statedSize(c *call, data []byte) int {
-	if c.isGRPC() && len(data) >= grpchttp.Prefix {
-		return grpchttp.Prefix + int(binary.BigEndian.Uint32(data[1:]))
+	if c.isGRPC() && len(data) >= grpcPrefix {
+		return grpcPrefix + int(binary.BigEndian.Uint32(data[1:]))
 	}
 	if size, err := strconv.Atoi(c.header.Get("Content-Length")); err == nil {
 		return size

@@ -18,6 +18,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternfeed/ebb/ebbtest"
+	"github.com/lanternfeed/ebb/internal/base/knownbug"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -192,4 +193,13 @@ func TestNoHeadIsTooLargeForNginxUnlessBaselinesOwnIs(t *testing.T) {
 			}
 		}
 	})
+}
+
+// This test is expected to fail: see journal/bugs/bug-large-heads-lose-labels-and-tokens.md.
+func TestAHeadJustUnderNginxsLimitIsLabelled(t *testing.T) {
+	w := connect(t, ebbtest.Baseline(t), emptyPost)
+	w.expect(t, emptyPost)
+	fmt.Fprintf(w.server, "HTTP/1.1 200 OK\r\nWhy: %s\r\nContent-Length: 0\r\n\r\n", strings.Repeat("a", 4040))
+	_, h, _ := w.answer(t)
+	knownbug.Shows(t, h.Get(labelHeader) == "", "the label would fail the request behind nginx, which the front cannot see")
 }

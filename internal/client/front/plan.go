@@ -7,14 +7,12 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"strings"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
 	"github.com/lanternfeed/ebb"
 	"github.com/lanternfeed/ebb/ebbhttp"
-	"github.com/lanternfeed/ebb/internal/wire/grpchttp"
 	"github.com/lanternfeed/ebb/internal/wire/lanewire"
 )
 
@@ -58,23 +56,22 @@ func (p plan) run(ctx context.Context, c *call) (*answer, error) {
 }
 
 func (p plan) runGRPC(ctx context.Context, c *call, method string, sent []byte) (*answer, error) {
-	message, err := grpchttp.Unframe(sent, c.header.Get("Grpc-Encoding"), maxBody)
+	message, err := unframe(sent, c.header.Get("Grpc-Encoding"), maxBody)
 	if err != nil {
 		return nil, err
 	}
 	var reply []byte
-	_, subtype, _ := strings.Cut(c.header.Get("Content-Type"), "+")
-	codec := lanewire.RawCodec(subtype)
+	codec := lanewire.CodecOf(c.header.Get("Content-Type"))
 	var header, trailer metadata.MD
-	ctx = metadata.NewOutgoingContext(ctx, grpchttp.ToMetadata(endToEnd(c.header)))
+	ctx = metadata.NewOutgoingContext(ctx, toMetadata(endToEnd(c.header)))
 	caller := lanewire.OnBehalf{Authority: c.host, UserAgent: c.header.Get("User-Agent")}
 	if err := ebb.Stage(ctx, p.pool).Invoke(ctx, method, &message, &reply, caller, grpc.ForceCodec(codec), grpc.Header(&header), grpc.Trailer(&trailer)); err != nil {
 		return nil, err
 	}
-	if len(reply) > maxGRPCAnswer && grpchttp.Prefix+len(reply) > c.baselineSize(ctx).body {
+	if len(reply) > maxGRPCAnswer && grpcPrefix+len(reply) > c.baselineSize(ctx).body {
 		return nil, fmt.Errorf("the answer has %d bytes, and gRPC's callers take %d by default", len(reply), maxGRPCAnswer)
 	}
-	a := &answer{status: http.StatusOK, header: endToEnd(grpchttp.FromMetadata(header)), trailer: endToEnd(grpchttp.FromMetadata(trailer)), body: grpchttp.Frame(reply)}
+	a := &answer{status: http.StatusOK, header: endToEnd(fromMetadata(header)), trailer: endToEnd(fromMetadata(trailer)), body: framed(reply)}
 	a.header.Set("Content-Type", c.header.Get("Content-Type"))
 	a.trailer.Set("Grpc-Status", "0")
 	return a, nil

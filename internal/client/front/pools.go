@@ -65,6 +65,8 @@ func (p *pools) unhold(x *exchange) {
 
 // join gives a caller's connection the place of its host's newest hold, whose own caller will need it last.
 // Now and then it takes a second, or holds would keep in use for ever what a burst has added.
+// While holds give way, it takes an idle one's place if there is no hold. That may belong to another pool,
+// or lie unused under the closed connections that some pools redial first.
 func (p *pools) join(caller *visitor, now time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -72,6 +74,8 @@ func (p *pools) join(caller *visitor, now time.Time) {
 		if p.joins++; p.joins%shrinkEvery == 0 {
 			p.displaceLocked(caller, now)
 		}
+	} else if now.Sub(p.gaveWay) < reconnectsWithin {
+		caller.backends.take(caller.backends.longestIdle(caller.host())).release()
 	}
 }
 
@@ -79,8 +83,10 @@ func (p *pools) displaceLocked(by *visitor, now time.Time) bool {
 	for i, x := range slices.Backward(p.holds) {
 		if x.call.planned.Load() && x.host().Equal(by.host()) {
 			x.displaced, p.gaveWay, p.holds = true, now, slices.Delete(p.holds, i, i+1)
-			x.backends.take(x.visitor).release()
-			return true
+			if conn := x.backends.take(x.visitor); conn != nil {
+				conn.release()
+				return true
+			}
 		}
 	}
 	return false

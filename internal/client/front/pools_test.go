@@ -162,3 +162,26 @@ func TestPlansRestWhenTheConnectionsThatHoldsAddAreSlowToSetUp(t *testing.T) {
 		t.Errorf("%v", h)
 	}
 }
+
+func TestWhileHoldsGiveWayTheBackendGetsNoFurtherConnection(t *testing.T) {
+	plans, open := gated()
+	f, addr := startFront(t, numbering(t, ""), holding(t, time.Hour, plans))
+	first := caller(t, addr).send(emptyPost)
+	awaitHolds(t, f, 1)
+	second := caller(t, addr).send(emptyPost)
+	eventually(t, "a hold that gives way", func() bool { return f.pools.churning(time.Now()) })
+	open()
+	second.wantKept(t, "heavy:")
+	must(io.ReadAll(first.caller))
+	first.caller.Close()
+	// The first did not leave of its own accord, so it says nothing of how callers treat their connections.
+	for number := 3; number < 6; number++ {
+		w := caller(t, addr)
+		for range 2 {
+			w.send(plainGet).wantKept(t, fmt.Sprint(number))
+		}
+		if idle := f.backends.idleCount(); idle > 1 && f.pools.churning(time.Now()) {
+			t.Fatalf("the backend has %d connections", idle)
+		}
+	}
+}

@@ -3,6 +3,7 @@ package conduit
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"strings"
 
 	"golang.org/x/net/http2"
@@ -19,30 +20,25 @@ const (
 
 var errOutOfStep = errors.New("a block of headers could not be rewritten")
 
-// headerFilter takes Ebb's headers out of a caller's HTTP/2. Blocks pass as they are until one holds
-// such a header. From then on the backend's compression table no longer matches the caller's, so
+// headerFilter edits the headers of a caller's HTTP/2. Blocks pass as they are until one
+// is changed. From then on the backend's compression table no longer matches the caller's, so
 // every block is written anew, with no table.
 type headerFilter struct {
-	decoder BlockDecoder
-	kept    []hpack.HeaderField // of the current block
-	size    int
-	changed bool
+	decoder    BlockDecoder
+	read, kept []hpack.HeaderField // the current block, before and after edit
+	size       int
+	edit       func([]hpack.HeaderField) []hpack.HeaderField
 
 	encoder *hpack.Encoder // nil while blocks pass as they are
 	block   bytes.Buffer
 }
 
-// newHeaderFilter also changes the scheme of a caller whose TLS has been taken off.
-func newHeaderFilter(secure bool) *headerFilter {
-	h := new(headerFilter)
+// newHeaderFilter's edit may change the slice that it is given.
+func newHeaderFilter(edit func([]hpack.HeaderField) []hpack.HeaderField) *headerFilter {
+	h := &headerFilter{edit: edit}
 	h.decoder.Decoder = hpack.NewDecoder(initialTableSize, func(f hpack.HeaderField) {
-		switch h.size += int(f.Size()); {
-		case strings.HasPrefix(f.Name, ownPrefix):
-			h.changed = true
-		case secure && InPlainText(f) != f:
-			h.kept, h.changed = append(h.kept, InPlainText(f)), true
-		case h.size <= maxBlock:
-			h.kept = append(h.kept, f)
+		if h.size += int(f.Size()); h.size <= maxBlock {
+			h.read = append(h.read, f)
 		}
 	})
 	h.decoder.SetAllowedMaxDynamicTableSize(maxUnit)
@@ -55,7 +51,7 @@ func (h *headerFilter) pass(t *tap, first http2.FrameHeader) error {
 	if err != nil {
 		return err
 	}
-	if h.changed && h.encoder == nil {
+	if h.kept = h.edit(append(h.kept[:0], h.read...)); h.encoder == nil && !slices.Equal(h.kept, h.read) {
 		h.encoder = hpack.NewEncoder(&h.block)
 		h.encoder.SetMaxDynamicTableSize(0)
 	}
@@ -67,9 +63,9 @@ func (h *headerFilter) pass(t *tap, first http2.FrameHeader) error {
 	return nil
 }
 
-// decode reads a block into kept, and returns the length of its frames.
+// decode reads a block into read, and returns the length of its frames.
 func (h *headerFilter) decode(t *tap, f http2.FrameHeader) (length int, err error) {
-	h.kept, h.size = h.kept[:0], 0
+	h.read, h.size = h.read[:0], 0
 	for {
 		frames, err := t.peek(length + frameHeaderSize + int(f.Length))
 		if err != nil {
@@ -134,10 +130,15 @@ func (h *headerFilter) explain(err error) error {
 	return err
 }
 
-// InPlainText is a request's field as it should be once TLS has been taken off. Some servers refuse a scheme that is not their connection's.
-func InPlainText(f hpack.HeaderField) hpack.HeaderField {
-	if f.Name == ":scheme" && f.Value == "https" {
-		f.Value = "http"
+// ForBackend takes Ebb's fields out of a caller's, in place. If the caller's TLS has been taken off, it
+// changes the scheme too, since some servers refuse one that is not their connection's.
+func ForBackend(fields []hpack.HeaderField, secure bool) []hpack.HeaderField {
+	for i, f := range fields {
+		if secure && f.Name == ":scheme" && f.Value == "https" {
+			fields[i].Value = "http"
+		}
 	}
-	return f
+	return slices.DeleteFunc(fields, func(f hpack.HeaderField) bool {
+		return len(f.Name) >= len(ownPrefix) && strings.EqualFold(f.Name[:len(ownPrefix)], ownPrefix)
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
 )
 
 const (
@@ -53,7 +54,7 @@ func (c *calls) http2Requests(t *tap) (err error) {
 	}
 	t.advance(len(http2Preface))
 	t.limit = maxBlock
-	headers := newHeaderFilter(c.secure)
+	headers := newHeaderFilter(func(fields []hpack.HeaderField) []hpack.HeaderField { return ForBackend(fields, c.secure) })
 	defer func() { err = headers.explain(err) }()
 	t.hold = func([]byte) bool { return true } // Only a part of a frame's header, or of a block of headers, is ever unparsed.
 	for newest := uint32(0); ; {

@@ -4,21 +4,22 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"strings"
 	"sync"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	_ "google.golang.org/grpc/encoding/gzip" // for callers that compress
+	"google.golang.org/grpc/connectivity"
+	_ "google.golang.org/grpc/encoding/gzip" // for callers and backends that compress
+	"google.golang.org/grpc/encoding/proto"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternfeed/ebb/ebbhttp"
 	"github.com/lanternfeed/ebb/gate"
-	"github.com/lanternfeed/ebb/internal/wire/grpchttp"
 	"github.com/lanternfeed/ebb/internal/wire/lanewire"
 	"github.com/lanternfeed/ebb/transport"
 )
@@ -29,79 +30,91 @@ const mostConnections = 64
 // grpcBackend has a connection for each slot, since a server's processes share out connections and not calls.
 type grpcBackend struct {
 	health string
-	conns  []*grpchttp.Client
+	dial   func() (*grpc.ClientConn, error)
 
 	mu     sync.Mutex
+	conns  []*grpc.ClientConn // nil until used
 	spread spread
+	closed bool
 }
 
 func newGRPCBackend(via transport.Config, addr, health string, slots int) *grpcBackend {
-	b := &grpcBackend{health: health, spread: spread{lines: make([]line, min(max(slots, 1), mostConnections))}}
-	for range b.spread.lines {
-		b.conns = append(b.conns, grpchttp.NewClient(addr, via.DialBackend))
+	n := min(max(slots, 1), mostConnections)
+	return &grpcBackend{
+		health: health, dial: func() (*grpc.ClientConn, error) { return via.BackendGRPCClient(addr, withCallersUserAgents) },
+		conns: make([]*grpc.ClientConn, n), spread: spread{lines: make([]line, n)},
 	}
-	return b
 }
 
-// ownCall is a call that the proxy makes in its own name.
-func ownCall(method string, message []byte) grpchttp.Call {
-	return grpchttp.Call{Method: method, UserAgent: "ebb-proxy", ContentType: "application/grpc", Message: message}
-}
-
-// invoke makes a call on the next connection. If it is timed and succeeds, its time shows whether that connection shares a worker.
-func (b *grpcBackend) invoke(ctx context.Context, timed bool, call grpchttp.Call) (grpchttp.Answer, error) {
+// use makes a call on the next connection. If it is timed and succeeds, its time shows whether that connection shares a worker.
+func (b *grpcBackend) use(timed bool, call func(*grpc.ClientConn) error) error {
 	b.mu.Lock()
 	i, beside := b.spread.begin()
+	conn, err := b.connLocked(i)
 	b.mu.Unlock()
-	began := time.Now()
-	got, err := b.conns[i].Invoke(ctx, call, lanewire.MaxFrame)
 	var took time.Duration
-	if err == nil && timed {
-		took = time.Since(began)
+	if began := time.Now(); err == nil {
+		if err = call(conn); err == nil && timed {
+			took = time.Since(began)
+		}
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.spread.end(time.Now(), i, beside, took) {
-		b.conns[i].HangUp()
+		b.hangUpLocked(i)
 	}
-	return got, err
+	return err
 }
 
-func (b *grpcBackend) attach(g *gate.Gate, guard guard) { g.HandleOpaque(b.handler(guard)) }
+func (b *grpcBackend) connLocked(i int) (_ *grpc.ClientConn, err error) {
+	// One that is waiting to dial again would fail the call, though another has found the backend to be back.
+	if b.conns[i] != nil && b.conns[i].GetState() == connectivity.TransientFailure {
+		b.hangUpLocked(i)
+	}
+	if b.closed {
+		return nil, net.ErrClosed
+	}
+	if b.conns[i] == nil {
+		b.conns[i], err = b.dial()
+	}
+	return b.conns[i], err
+}
 
-func (b *grpcBackend) handler(guard guard) func(context.Context, string, []byte) ([]byte, error) {
-	return func(ctx context.Context, method string, in []byte) ([]byte, error) {
+func (b *grpcBackend) hangUpLocked(i int) {
+	if conn := b.conns[i]; conn != nil {
+		b.conns[i] = nil
+		go conn.Close() // It may wait for a backend that does not read.
+	}
+}
+
+func (b *grpcBackend) attach(g *gate.Gate, guard guard) {
+	g.HandleOpaque(func(ctx context.Context, method string, in []byte) ([]byte, error) {
 		incoming, _ := metadata.FromIncomingContext(ctx)
-		call := ownCall(method, in)
-		call.Metadata, call.ContentType = metadata.Join(incoming), strings.Join(incoming["content-type"], "")
-		call.Metadata.Set(ebbhttp.ExtraHeader, "1")
-		if caller, passedOn := lanewire.CallerOf(incoming); passedOn {
-			call.Authority, call.UserAgent = caller.Authority, caller.UserAgent
-		}
-		var got grpchttp.Answer
-		err := guard(ctx, func(ctx context.Context) (err error) {
-			got, err = b.invoke(ctx, true, call)
-			return err
+		md := metadata.Join(incoming)
+		md.Set(ebbhttp.ExtraHeader, "1")
+		caller, codec := asCaller(md), lanewire.CodecOf(strings.Join(incoming["content-type"], ""))
+		var header, trailer metadata.MD
+		var out []byte
+		err := guard(metadata.NewOutgoingContext(ctx, md), func(ctx context.Context) error {
+			return b.use(true, func(conn *grpc.ClientConn) error {
+				return conn.Invoke(ctx, method, &in, &out, caller, grpc.ForceCodec(codec), grpc.Header(&header), grpc.Trailer(&trailer), grpc.MaxCallRecvMsgSize(lanewire.MaxFrame))
+			})
 		})
 		if errors.Is(err, errHung) {
 			return nil, status.Error(codes.DeadlineExceeded, err.Error())
 		}
-		_, _ = grpc.SetHeader(ctx, got.Header), grpc.SetTrailer(ctx, got.Trailer) // They fail only once headers have been sent.
-		return got.Message, err
-	}
+		_, _ = grpc.SetHeader(ctx, header), grpc.SetTrailer(ctx, trailer) // They fail only once headers have been sent.
+		return out, err
+	})
 }
 
 // probe takes a server that has no health service for healthy: it did answer.
 func (b *grpcBackend) probe(ctx context.Context) error {
-	question, err := proto.Marshal(&healthpb.HealthCheckRequest{Service: b.health})
-	if err != nil {
+	var reply *healthpb.HealthCheckResponse
+	err := b.use(false, func(conn *grpc.ClientConn) (err error) {
+		reply, err = healthpb.NewHealthClient(conn).Check(ctx, &healthpb.HealthCheckRequest{Service: b.health})
 		return err
-	}
-	var reply healthpb.HealthCheckResponse
-	got, err := b.invoke(ctx, false, ownCall(healthpb.Health_Check_FullMethodName, question))
-	if err == nil {
-		err = proto.Unmarshal(got.Message, &reply)
-	}
+	})
 	switch {
 	case status.Code(err) == codes.Unimplemented && b.health == "":
 		return nil
@@ -112,14 +125,18 @@ func (b *grpcBackend) probe(ctx context.Context) error {
 }
 
 func (b *grpcBackend) warm(ctx context.Context, w Warmup) error {
-	_, err := b.invoke(ctx, false, ownCall(w.Target, w.Body))
-	return err
+	return b.use(false, func(conn *grpc.ClientConn) error {
+		return conn.Invoke(ctx, w.Target, &w.Body, new([]byte), grpc.ForceCodec(lanewire.RawCodec(proto.Name)))
+	})
 }
 
 func (*grpcBackend) protocols() []string { return []string{"h2", "http/1.1"} }
 
 func (b *grpcBackend) close() {
-	for _, conn := range b.conns {
-		conn.HangUp()
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.closed = true
+	for i := range b.conns {
+		b.hangUpLocked(i)
 	}
 }

@@ -52,6 +52,12 @@ func contentTypeOf(codec string) string {
 	return contentType + "+" + codec
 }
 
+// CodecOf returns the codec with which a call keeps its content type.
+func CodecOf(contentType string) RawCodec {
+	_, name, _ := strings.Cut(contentType, "+")
+	return RawCodec(name)
+}
+
 // PeerOf describes, for handlers, the connection that their calls come by. Its TLS handshake must be over.
 func PeerOf(conn net.Conn) *peer.Peer {
 	p := &peer.Peer{Addr: conn.RemoteAddr(), LocalAddr: conn.LocalAddr()}

@@ -1,5 +1,4 @@
-// Package grpchttp converts between unary gRPC calls and the HTTP messages that carry them, for the sidecars that pass others' calls on.
-package grpchttp
+package front
 
 import (
 	"bytes"
@@ -16,25 +15,27 @@ import (
 	"google.golang.org/grpc/metadata"
 )
 
-// Prefix is the length of a message's flag of compression and its size.
-const Prefix = 5
+// This converts between a unary gRPC call and the HTTP message that carries it.
 
-// Frame returns the body that carries one message.
-func Frame(message []byte) []byte {
+// grpcPrefix is the length of a message's flag of compression and its size.
+const grpcPrefix = 5
+
+// framed returns the body that carries one message.
+func framed(message []byte) []byte {
 	return append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(message))), message...)
 }
 
-// Unframe returns the one message of a body, if it is within limit.
-func Unframe(body []byte, encoding string, limit int) ([]byte, error) {
-	if len(body) < Prefix || int(binary.BigEndian.Uint32(body[1:])) != len(body)-Prefix {
+// unframe returns the one message of a body, if it is within limit.
+func unframe(body []byte, encoding string, limit int) ([]byte, error) {
+	if len(body) < grpcPrefix || int(binary.BigEndian.Uint32(body[1:])) != len(body)-grpcPrefix {
 		return nil, errors.New("the body is not one gRPC message")
 	}
 	if body[0] == 0 {
-		return body[Prefix:], nil
+		return body[grpcPrefix:], nil
 	}
 	var plain io.Reader
 	var err error
-	switch packed := bytes.NewReader(body[Prefix:]); encoding {
+	switch packed := bytes.NewReader(body[grpcPrefix:]); encoding {
 	case "gzip":
 		plain, err = gzip.NewReader(packed)
 	case "deflate":
@@ -59,11 +60,11 @@ func isMetadata(key string) bool {
 		"grpc-status", "grpc-message", "grpc-status-details-bin":
 		return false
 	}
-	return !strings.HasPrefix(key, ":")
+	return true
 }
 
-// ToMetadata returns the application's part of a header or a trailer.
-func ToMetadata(header http.Header) metadata.MD {
+// toMetadata returns the application's part of a header or a trailer.
+func toMetadata(header http.Header) metadata.MD {
 	md := metadata.MD{}
 	for name, values := range header {
 		key := strings.ToLower(name)
@@ -89,8 +90,8 @@ func decodeBinary(value string) string {
 	return string(raw)
 }
 
-// FromMetadata returns the application's part of metadata as headers.
-func FromMetadata(md metadata.MD) http.Header {
+// fromMetadata returns the application's part of metadata as headers.
+func fromMetadata(md metadata.MD) http.Header {
 	header := http.Header{}
 	for key, values := range md {
 		if !isMetadata(key) {
