@@ -5,4 +5,4 @@
 - **Cause:** The front lent idle backend connections to other callers, even that of a caller that had asked for a close. Whatever was left on one became part of the next request.
 - **Fix:** Lending is gone. `backends` keeps each connection under its caller's, and can hand it to no other. [Holds are kept from adding connections](bug-holds-get-other-posts-refused.md) in another way.
 - **Tests:** `TestNoBackendConnectionCarriesTwoCallersRequests` and `TestWhatOneCallerLeavesOnAConnectionReachesNoOther` in `internal/client/front`.
-- **Cost:** While dials fail, a caller with no backend connection fails, as it would directly. Before, it waited for another's. A failed dial now ends the holds, so that pools get their working connections back (`TestWhileDialsFailNoHoldKeepsAWorkingConnectionFromItsPool`).
+- **Cost:** While dials fail, a caller with no backend connection fails, [even one that only a hold made connect](bug-hold-needs-connection-that-backend-refuses.md). Before, it waited for another's. A failed dial now ends the holds, so that pools get their working connections back (`TestWhileDialsFailNoHoldKeepsAWorkingConnectionFromItsPool`).

@@ -11,5 +11,5 @@
 - **What failed:** One held connection for each new one, and a first request off the routes excused. Then 981 and 1,409 of 12,000 calls failed. The count reached 19 at the start, on busy cores, and nothing ever lowered it, so each excused connection was the twentieth.
   Now one new connection in eight takes the place of two, and none is excused while holds are giving way. The two changes were measured only together.
   Judging every reconnect by baseline's p99 rested plans for large bodies that were well within their cutoff.
-- **Tests:** `TestAPoolThatHoldsHaveGrownNeedsNoMoreWorkers`, `TestAConnectionThatBeginsOffTheRoutesTakesAHoldsPlaceOnceItIsKept`, `TestHoldsCostAPoolThatDoesNotGrowNoConnection`, `TestAHealthCheckTakesNothingFromAHold` and `TestPlansRestWhenTheConnectionsThatHoldsAddAreSlowToSetUp` in `internal/client/front`.
+- **Tests:** `bench/cases/holds-get-other-posts-refused`, and `TestAPoolThatHoldsHaveGrownNeedsNoMoreWorkers`, `TestAConnectionThatBeginsOffTheRoutesTakesAHoldsPlaceOnceItIsKept`, `TestHoldsCostAPoolThatDoesNotGrowNoConnection`, `TestAHealthCheckTakesNothingFromAHold` and `TestPlansRestWhenTheConnectionsThatHoldsAddAreSlowToSetUp` in `internal/client/front`.
 - **Cost:** A pool that is too small for its holds dials for most requests. A pool of a fixed size that has been disturbed goes on reconnecting until a moment with no hold, such as a quiet period. A caller that pipelines just behind such an answer must send that request again.

@@ -20,6 +20,8 @@ const (
 	safeIdle, idleSlack = 500 * time.Millisecond, 10 * time.Millisecond
 	// An answer that took over settleTime to pass through the front was held.
 	settleTime = 2 * time.Millisecond
+	// A request that needs a connection for the sake of holds tries again every redialPause, for redialFor at most.
+	redialPause, redialFor = 5 * time.Millisecond, 5 * time.Second
 	// sweepEvery is how often an idle connection is checked for the backend's close.
 	sweepEvery = 250 * time.Millisecond
 )
@@ -33,6 +35,7 @@ type backends struct {
 	lastGood atomic.Pointer[string]
 	// oneShot is whether callers were last seen to close after one call, and not to make a second.
 	oneShot atomic.Bool
+	busy    atomic.Int64 // HTTP/1 connections that have a request
 
 	mu    sync.Mutex
 	idle  map[*visitor]*backendConn

@@ -10,6 +10,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/lanternfeed/ebb/internal/base/wait"
+	"github.com/lanternfeed/ebb/internal/host/conduit"
 )
 
 // uploadGrace is how long an upload may go on after its answer has broken off.
@@ -153,6 +156,7 @@ func (x *exchange) ask() error {
 		x.upload.recycle()
 		return err
 	}
+	x.backends.busy.Add(1)
 	x.backend, x.sent = backend, make(chan struct{})
 	// A caller that has closed only its sending half looks like one that has left, so the backend decides.
 	stays := context.AfterFunc(x.present, func() { <-x.sent; backend.pass(io.EOF) })
@@ -187,9 +191,9 @@ func (x *exchange) ask() error {
 func (x *exchange) connect() (*backendConn, error) {
 	conn := x.backends.take(x.visitor)
 	if conn == nil || !x.fits(conn) {
-		dialed, err := x.backends.dialHTTP1(x.visitor)
+		dialed, err := x.dial(conn == nil)
 		if err != nil {
-			if x.pools.unreachable(time.Now()); conn != nil && !errors.Is(err, context.Canceled) {
+			if conn != nil && !errors.Is(err, context.Canceled) {
 				return conn, nil
 			}
 			conn.release()
@@ -205,6 +209,20 @@ func (x *exchange) connect() (*backendConn, error) {
 	}
 	x.reconnected = x.reconnected && x.keepsBackend() && x.pools.churning(time.Now())
 	return conn, nil
+}
+
+// dial goes on trying while other connections work, if the request has no other and would have had one but for holds.
+func (x *exchange) dial(needed bool) (*backendConn, error) {
+	for began := time.Now(); ; {
+		conn, err := x.backends.dialHTTP1(x.visitor)
+		if err == nil || !x.pools.unreachable(time.Now()) || !needed || errors.Is(err, context.Canceled) || conduit.HasLeft(x.caller.Conn) {
+			return conn, err
+		}
+		othersWork := x.backends.busy.Load() > 0 || x.backends.idleCount() > 0
+		if !othersWork || time.Since(began) > redialFor || !wait.Sleep(x.ctx, redialPause) {
+			return nil, err
+		}
+	}
 }
 
 // keepsBackend reports whether the caller is likely to want its backend connection again.
@@ -227,6 +245,7 @@ func (x *exchange) fits(conn *backendConn) bool {
 func (x *exchange) giveBack(ending error) {
 	backend := x.backend
 	x.backend = nil
+	defer x.backends.busy.Add(-1)
 	if !errors.Is(ending, io.EOF) {
 		backend.Close()
 	}

@@ -113,13 +113,16 @@ func (p *pools) answered(on *route, now time.Time, took time.Duration, reconnect
 }
 
 // unreachable ends all holds and rests plans, since a caller that a hold makes reconnect would now fail.
-func (p *pools) unreachable(now time.Time) {
+// It reports whether holds may be why a connection was needed.
+func (p *pools) unreachable(now time.Time) (forHolds bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, x := range p.holds {
 		x.endHold()
 		p.of(nil).crowding.Ended(now, ration.CallsPerWait)
+		p.gaveWay = now
 	}
+	return now.Sub(p.gaveWay) < reconnectsWithin
 }
 
 // resting reports whether too many requests have been late for a new connection.

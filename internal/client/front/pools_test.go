@@ -7,12 +7,16 @@ import (
 	"net"
 	"net/http"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"golang.org/x/net/netutil"
 
 	"github.com/lanternfeed/ebb/ebbtest"
+	"github.com/lanternfeed/ebb/internal/base/knownbug"
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
+	"github.com/lanternfeed/ebb/internal/host/conduit"
 )
 
 func awaitHolds(t *testing.T, f *Front, holds int) {
@@ -184,4 +188,35 @@ func TestWhileHoldsGiveWayTheBackendGetsNoFurtherConnection(t *testing.T) {
 			t.Fatalf("the backend has %d connections", idle)
 		}
 	}
+}
+
+func TestARequestThatAHoldMadeReconnectOutlastsAClosedListener(t *testing.T) {
+	var refusals atomic.Int64
+	f, addr := startFront(t, numbering(t, ""), holding(t, time.Hour, stuck), func(f *Front) {
+		f.backends.connect = func(v *visitor, addr string) (conduit.Dialed, error) {
+			if refusals.Add(-1) >= 0 {
+				return conduit.Dialed{}, syscall.ECONNREFUSED
+			}
+			return v.connectTo(addr)
+		}
+	})
+	caller(t, addr).send(emptyPost)
+	awaitHolds(t, f, 1)
+	refusals.Store(3)
+	caller(t, addr).send(order).wantKept(t, "2")
+}
+
+// This test is expected to fail: see journal/bugs/bug-hold-needs-connection-that-backend-refuses.md.
+func TestARequestThatAHoldMadeReconnectIsServedThoughTheListenerStaysClosed(t *testing.T) {
+	slowtest.Sweep(t)
+	t.Parallel()
+	l, server := listen(), &http.Server{Handler: http.HandlerFunc(light)}
+	go func() { _ = server.Serve(l) }()
+	t.Cleanup(func() { server.Close() })
+	f, addr := startFront(t, l.Addr().String(), holding(t, time.Hour, stuck))
+	caller(t, addr).send(emptyPost)
+	awaitHolds(t, f, 1)
+	l.Close()
+	got, _ := io.ReadAll(caller(t, addr).send(closing(plainGet)).caller)
+	knownbug.Shows(t, len(got) == 0, "only the held connection could serve it, and none is lent")
 }
