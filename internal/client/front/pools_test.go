@@ -7,12 +7,16 @@ import (
 	"net"
 	"net/http"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"golang.org/x/net/netutil"
 
 	"github.com/lanternfeed/ebb/ebbtest"
+	"github.com/lanternfeed/ebb/internal/base/knownbug"
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
+	"github.com/lanternfeed/ebb/internal/host/conduit"
 )
 
 func awaitHolds(t *testing.T, f *Front, holds int) {
@@ -161,4 +165,58 @@ func TestPlansRestWhenTheConnectionsThatHoldsAddAreSlowToSetUp(t *testing.T) {
 	if _, h, _ := caller(t, addr).send(emptyPost).answer(t); h.Get(reasonHeader) != "crowded" {
 		t.Errorf("%v", h)
 	}
+}
+
+func TestWhileHoldsGiveWayTheBackendGetsNoFurtherConnection(t *testing.T) {
+	plans, open := gated()
+	f, addr := startFront(t, numbering(t, ""), holding(t, time.Hour, plans))
+	first := caller(t, addr).send(emptyPost)
+	awaitHolds(t, f, 1)
+	second := caller(t, addr).send(emptyPost)
+	eventually(t, "a hold that gives way", func() bool { return f.pools.churning(time.Now()) })
+	open()
+	second.wantKept(t, "heavy:")
+	must(io.ReadAll(first.caller))
+	first.caller.Close()
+	// The first did not leave of its own accord, so it says nothing of how callers treat their connections.
+	for number := 3; number < 6; number++ {
+		w := caller(t, addr)
+		for range 2 {
+			w.send(plainGet).wantKept(t, fmt.Sprint(number))
+		}
+		if idle := f.backends.idleCount(); idle > 1 && f.pools.churning(time.Now()) {
+			t.Fatalf("the backend has %d connections", idle)
+		}
+	}
+}
+
+func TestARequestThatAHoldMadeReconnectOutlastsAClosedListener(t *testing.T) {
+	var refusals atomic.Int64
+	f, addr := startFront(t, numbering(t, ""), holding(t, time.Hour, stuck), func(f *Front) {
+		f.backends.connect = func(v *visitor, addr string) (conduit.Dialed, error) {
+			if refusals.Add(-1) >= 0 {
+				return conduit.Dialed{}, syscall.ECONNREFUSED
+			}
+			return v.connectTo(addr)
+		}
+	})
+	caller(t, addr).send(emptyPost)
+	awaitHolds(t, f, 1)
+	refusals.Store(3)
+	caller(t, addr).send(order).wantKept(t, "2")
+}
+
+// This test is expected to fail: see journal/bugs/bug-hold-needs-connection-that-backend-refuses.md.
+func TestARequestThatAHoldMadeReconnectIsServedThoughTheListenerStaysClosed(t *testing.T) {
+	slowtest.Sweep(t)
+	t.Parallel()
+	l, server := listen(), &http.Server{Handler: http.HandlerFunc(light)}
+	go func() { _ = server.Serve(l) }()
+	t.Cleanup(func() { server.Close() })
+	f, addr := startFront(t, l.Addr().String(), holding(t, time.Hour, stuck))
+	caller(t, addr).send(emptyPost)
+	awaitHolds(t, f, 1)
+	l.Close()
+	got, _ := io.ReadAll(caller(t, addr).send(closing(plainGet)).caller)
+	knownbug.Shows(t, len(got) == 0, "only the held connection could serve it, and none is lent")
 }
