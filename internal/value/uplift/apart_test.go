@@ -1,11 +1,14 @@
 package uplift_test
 
 import (
+	"fmt"
 	"math"
+	"math/rand/v2"
 	"strconv"
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/knownbug"
 	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/value/token"
 	"github.com/lanternfeed/ebb/internal/value/uplift"
@@ -46,4 +49,29 @@ func TestOtherServicesSegmentsEraseNoEvidence(t *testing.T) {
 	if e := w.estimate(); !w.condemned() || e.Treated+e.Untreated < (bursts-1)*burst {
 		t.Errorf("%d requests read as %v", bursts*burst, e)
 	}
+}
+
+// This is expected to fail: journal/bugs/bug-other-services-erase-evidence-of-harm.md.
+func TestEveryCellWithinTheLimitsKeepsItsEvidence(t *testing.T) {
+	slowtest.Sweep(t)
+	const cells = 3 * 16 * 128 // Of three services.
+	e, random := uplift.New(false), rand.New(rand.NewPCG(1, 2))
+	for i := range cells * 30 {
+		a := token.Assignment{Segment: strconv.Itoa(i / 30 % 128), Plan: strconv.Itoa(i / 30 / 128), Probability: 0.5, Treated: i%2 == 0, Delivered: i%2 == 0, SampleRate: 1}
+		e.Observe(time.Second, &uplift.Record{Assignment: a, First: true, HasOutcome: true, Outcome: random.NormFloat64()})
+	}
+	got := len(e.Estimates().Estimates)
+	knownbug.Shows(t, got <= uplift.MaxCells, fmt.Sprintf("%d of %d cells have an estimate", got, cells))
+}
+
+// This is expected to fail: journal/bugs/bug-second-service-gets-estimate-withheld.md.
+func TestTheStickyHoldoutIsOneServices(t *testing.T) {
+	tally := uplift.NewTally(true)
+	for i := range uint64(4000) {
+		a := token.Assignment{ID: token.ID{Seq: i + 1}, User: i, Sticky: i%10 < 2, SampleRate: 1}
+		// Extra work adds 1 to each request of one service. The other records no such outcome.
+		_ = tally.Add(&uplift.Record{Assignment: a, First: true, HasOutcome: i%2 == 0 && !a.Sticky, Outcome: 1})
+	}
+	got := tally.Sticky()[0].Difference
+	knownbug.Shows(t, got.High < 1, fmt.Sprintf("a gain of 1 shows as %+v", *got))
 }
