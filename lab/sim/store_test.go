@@ -27,9 +27,9 @@ func TestLatencyBreaksBrieflyBesideANearlyFullStoreInThinTraffic(t *testing.T) {
 	slowtest.Sweep(t)
 	t.Parallel()
 	s := parse(t, "duration_s: 14\nwarmup_s: 2\ntraffic: {load: 0.6}")
-	rep := mustRun(t, Options{Scenario: s, Shape: small, StoreCost: 1800 * time.Microsecond, ExactPairs: true})
+	rep := mustRun(t, Options{Scenario: s, Shape: small, StoreCost: 1800 * time.Microsecond})
 	if rep.Promises[report.NoFailures] != report.Hold {
 		t.Fatalf("the promises are %v", rep.Promises)
 	}
-	knownbug.Shows(t, rep.Promises[report.Latency] != report.Hold, rep.Evidence[report.Latency])
+	knownbug.Shows(t, rep.Promises[report.Latency] == report.Broken, rep.Evidence[report.Latency])
 }

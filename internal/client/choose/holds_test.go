@@ -3,6 +3,8 @@ package choose
 import (
 	"testing"
 	"time"
+
+	"github.com/lanternfeed/ebb/internal/base/knownbug"
 )
 
 func TestCallsInARowShareATenthOfACutoff(t *testing.T) {
@@ -31,4 +33,11 @@ func TestAnExcludedRequestIsNotInItsClientsOwnTail(t *testing.T) {
 	if _, counted := d.BaselineTook(time.Second); counted {
 		t.Error("it was counted")
 	}
+}
+
+// This is expected to fail: journal/bugs/bug-held-replies-get-requests-shed.md.
+func TestHoldsAreBoundedWhereP99MayRiseToo(t *testing.T) {
+	in, terms := request(2, 0, 0), testTerms()
+	in.Crowded, terms.Endpoints[0].SafeCutoffUs = 1, 0
+	knownbug.Shows(t, leased(terms).Decide(begin, &in, 1).Plan != nil, "under allow_slower_p99, a process with no room still holds replies")
 }
