@@ -38,11 +38,7 @@ func (s *store) adoptIfNewer(db pebble.Reader, batch *pebble.Batch, sum []byte, 
 // adopt takes the uploaded estimators, unless their clock is before notBefore or this ledger has
 // learned from live records, which are newer. They have counted what their own ledger pruned.
 func (s *store) adopt(db pebble.Reader, batch *pebble.Batch, sum []byte, notBefore time.Duration, prunedBefore int64) (adoption []byte, err error) {
-	var saved []byte
-	err = tableUpload.each(db, tableUpload.key(), func(_, piece []byte) error {
-		saved = append(saved, piece...)
-		return nil
-	})
+	saved, err := uploaded(db)
 	if err = errors.Join(err, tableUpload.clear(batch)); err != nil {
 		return nil, err
 	}
@@ -61,4 +57,12 @@ func (s *store) adopt(db pebble.Reader, batch *pebble.Batch, sum []byte, notBefo
 	}
 	s.estimators, s.meta.Clock, s.countedBefore = restored, clock, prunedBefore
 	return []byte{adoptionDone}, errors.Join(batch.Set(tableCounted.key(), encode(&prunedBefore), nil), s.checkpoint(batch))
+}
+
+func uploaded(db pebble.Reader) (saved []byte, err error) {
+	err = tableUpload.each(db, tableUpload.key(), func(_, piece []byte) error {
+		saved = append(saved, piece...)
+		return nil
+	})
+	return saved, err
 }

@@ -10,11 +10,13 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternfeed/ebb/internal/value/ledger/block"
+	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
 	"github.com/lanternfeed/ebb/internal/value/token"
+	"github.com/lanternfeed/ebb/internal/value/uplift/upliftest"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
-func TestALedgerThatIsMadeAnewTakesItsOwnBackupsEstimatesOnce(t *testing.T) {
+func TestALedgerThatIsMadeAnewTakesItsOwnBackupsEstimates(t *testing.T) {
 	t.Parallel()
 	lost, anew, source := newCluster(t, 1), newCluster(t, 1), newSource(1)
 	for minute := range 10 { // It has learned for longer.
@@ -38,8 +40,24 @@ func TestALedgerThatIsMadeAnewTakesItsOwnBackupsEstimatesOnce(t *testing.T) {
 	if !restore(anew, time.Hour) || !proto.Equal(learned(anew.client.Estimates(patient(t), false)), learned(lost.client.Estimates(patient(t), false))) {
 		t.Error("the estimates are not its backup's")
 	}
+	if !restore(anew, 30*time.Minute) {
+		t.Error("it kept an older backup's")
+	}
+	world := upliftest.NewWorld(2)
+	world.Holdout, world.Noise = 0.5, 0.5
+	for range 30 {
+		var entries []*ebbv1.LedgerEntry
+		for range 100 {
+			r := world.Request(&upliftest.Segment{Name: "hurt", Base: 10, Hinted: [3]float64{5}, Uplift: [3]float64{-5}}).Record
+			r.Issued = time.Now().Unix()
+			signed := source.signer.Issue(r.Assignment, "")
+			entries = append(entries, &ebbv1.LedgerEntry{Token: signed}, ledgerclient.Entry(signed, "", r.Outcome))
+		}
+		anew.send(entries)
+		must(0, service{Node: anew.hosts[0].node}.forgetStart(patient(t))) // A proof takes time, and this adds a minute.
+	}
 	if restore(anew, time.Minute) {
-		t.Error("it took a second backup's")
+		t.Error("it gave up its own proof of harm")
 	}
 }
 
