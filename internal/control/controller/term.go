@@ -77,6 +77,7 @@ func (c *Controller) lead(ctx context.Context, epoch uint64) {
 	duties.Go(func() { every(ctx, leader.ThinkEvery, func() { c.think(t) }) })
 	duties.Go(func() { c.placeGates(ctx, t) })
 	duties.Go(func() { every(ctx, leader.SaveEvery, func() { _ = c.save(ctx, nil) }) })
+	duties.Go(func() { every(ctx, leader.ThinkEvery, func() { c.saveIfUrgent(ctx, t) }) })
 	if c.cfg.Ledger != nil {
 		duties.Go(func() { every(ctx, leader.EstimatesEvery, func() { c.estimate(ctx) }) })
 	}
@@ -179,6 +180,12 @@ func (c *Controller) placeGates(ctx context.Context, t *term) {
 		began := mono.Now()
 		t.Gates(began, c.board.listing())
 		took = mono.Now().Sub(began)
+	}
+}
+
+func (c *Controller) saveIfUrgent(ctx context.Context, t *term) {
+	if t.SaveIsUrgent() {
+		_ = c.save(ctx, nil) // It logs a failure, and the next save has the cut too.
 	}
 }
 

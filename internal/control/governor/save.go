@@ -1,6 +1,7 @@
 package governor
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -37,7 +38,7 @@ func (w *work) save() *pb.SavedCut {
 }
 
 // Restore takes what a predecessor saved, which may be nil. A cell's has passed through a client, so it is checked.
-// Levels and cuts that the scope already has are kept.
+// Levels that the scope already has are kept, and of two cuts the deeper.
 func (s *Scope) Restore(saved *pb.SavedScope) {
 	for _, u := range saved.GetSignals() {
 		if e := s.endpoint(u.Endpoint, false); e != nil && int(u.Kind) < len(e.signals) && !e.signals[u.Kind].checked && amounts(u.Count, u.Variance, u.Seconds, math.Abs(u.Mean)) {
@@ -49,12 +50,12 @@ func (s *Scope) Restore(saved *pb.SavedScope) {
 	for _, c := range saved.GetCuts() {
 		if e := s.endpoint(c.Endpoint, len(s.works) < maxWorks); e != nil && amounts(c.Limit, c.Whole, c.Harmful, c.RestS) {
 			w := s.work(e, c.Plan)
-			if w.state != free || w.probes > 0 {
+			if own := w.save(); own != nil && own.Limit <= c.Limit {
 				continue
 			}
-			w.cause, w.evidence = e.signals[latency], c.Evidence
+			w.cause, w.evidence = cmp.Or(w.cause, e.signals[latency]), c.Evidence
 			w.governor = governor{
-				state: resting, limit: c.Limit, whole: c.Whole, harmful: c.Harmful, strikes: int(c.Strikes), left: min(inSeconds(c.RestS), longestExcuse),
+				state: resting, probes: w.probes, limit: c.Limit, whole: c.Whole, harmful: c.Harmful, strikes: int(c.Strikes), left: min(inSeconds(c.RestS), longestExcuse),
 				ramp: returnLags * s.lag, climb: firstClimb << min(max(c.Strikes, 1)-1, mostDoublings),
 			}
 		}

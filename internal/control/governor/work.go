@@ -111,7 +111,7 @@ func (w *work) wanted(seconds float64) bool {
 // Its replicas, its front ends or its lease may be gone, or it may be stopped. None of that says that its harm has passed.
 func (w *work) barred(seconds float64) bool {
 	requests := w.at.requests.rate()
-	return seconds == 0 || requests < leastRequests || requests*lullRatio >= w.load && w.winners.rate() < leastShare*w.limit
+	return seconds == 0 || requests < leastRequests || w.winners.rate() < leastShare*w.limit*requests/max(w.load, requests)
 }
 
 // cut describes the limit for clients and operators.

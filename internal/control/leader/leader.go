@@ -9,6 +9,7 @@ package leader
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/control/lease"
@@ -35,6 +36,7 @@ type Leader struct {
 	epoch   uint64
 	planner *planner
 	placer  placer
+	saveNow atomic.Bool
 
 	mu        sync.Mutex // taken after the planner's and the placer's
 	key       []byte

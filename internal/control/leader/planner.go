@@ -134,6 +134,9 @@ func (l *Leader) withPolicy(now mono.Time, f func(now mono.Time)) {
 		d.budgets, d.needs = p.policies.Budgets(), p.policies.Needs()
 	}
 	l.publish(*d, changes, encoded, save)
+	if p.policies.Restrained() {
+		l.saveNow.Store(true)
+	}
 	f(d.at)
 }
 

@@ -36,6 +36,9 @@ func (l *Leader) TakeSave() *ebbv1.PolicyState {
 	return save
 }
 
+// SaveIsUrgent reports, once, that there is a new cut to save.
+func (l *Leader) SaveIsUrgent() bool { return l.saveNow.Swap(false) }
+
 // Saved notes that the group holds a state from TakeSave.
 func (l *Leader) Saved(now mono.Time, s *ebbv1.PolicyState) {
 	l.mu.Lock()

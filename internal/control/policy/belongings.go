@@ -20,7 +20,6 @@ import (
 func (b *Brain) Belongings() *pb.Belongings {
 	all := &pb.Belongings{Plans: b.accounts.save(), Withdrawals: b.values.withdrawn.save(b.plans), Governor: b.scope.Save(), Features: b.featureTerms()}
 	all.Governor.Verdicts, all.Governor.Cuts = b.scope.Verdicts(), append(all.Governor.Cuts, b.forOthers.Lasting...)
-	slices.SortStableFunc(all.Governor.Cuts, func(x, y *pb.SavedCut) int { return cmp.Compare(x.Limit, y.Limit) }) // Of two, the first is restored.
 	for _, p := range b.pools {
 		all.Pools = append(all.Pools, &pb.SavedPool{Name: p.Name, Share: p.share, CutBy: p.cutBy, Surplus: p.surplusShare})
 	}
@@ -138,7 +137,7 @@ func (b *Brain) Merge(now mono.Time, more *pb.Belongings) {
 			if own.poolCosts == nil { // All its cost is then the other's, and follows a change of price as it did there.
 				own.poolCosts = other.poolCosts
 			}
-			if _, runs := own.allowance.Shown(); runs == 0 {
+			if _, runs := own.allowance.Shown(); runs == 0 && other.allowance.Retreat() != nil { // Growth that was harmless elsewhere is no reason to skip the safe start.
 				own.allowance, own.tested = other.allowance, other.tested
 			}
 		}

@@ -58,6 +58,8 @@ type Output struct {
 	Needs []*cells.Need
 	// Uses has what the service wants of each pool and cap, if it shares any and has prices.
 	Uses map[Shared]map[cells.Site]Use
+	// Restrained is set once when a plan has got a lasting cut, which should be saved at once.
+	Restrained bool
 	// Step, if not nil, is what the governor has just been told.
 	Step *governor.ServiceStep
 	// Save, if not nil, is the state to hand to a successor.
@@ -233,7 +235,7 @@ func (b *Brain) Estimates(_ mono.Time, e *pb.Estimates) {
 // Advance does whatever is due. It is cheap when nothing is, and should be
 // called after every input and at least every 100 ms.
 func (b *Brain) Advance(now mono.Time) Output {
-	b.out.Step = nil
+	b.out.Step, b.out.Restrained = nil, false
 	if elapsed := now.Sub(b.learnedAt); elapsed >= step {
 		b.learn(now, elapsed)
 		b.learnedAt, b.stale = now, true
@@ -303,6 +305,7 @@ func (b *Brain) publish(now mono.Time) {
 	}
 	old := b.out.Terms
 	if terms != old {
+		b.out.Restrained = b.out.Restrained || beginsRest(terms.Cuts, old.GetCuts())
 		terms.Serial = old.GetSerial() + 1
 		b.out.Terms, b.out.Cut = terms, b.urgent || b.held.farAbove(terms.Endpoints)
 		b.held.add(terms.Endpoints, b.out.Cut)

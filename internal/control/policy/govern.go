@@ -52,6 +52,15 @@ func (b *Brain) fleetCuts() []*pb.CutStatus {
 	return all
 }
 
+// beginsRest reports whether some cut rests a plan that did not rest before.
+func beginsRest(cuts, before []*pb.CutStatus) bool {
+	return slices.ContainsFunc(cuts, func(c *pb.CutStatus) bool {
+		return c.NextTryS > 0 && !slices.ContainsFunc(before, func(was *pb.CutStatus) bool {
+			return was.NextTryS > 0 && was.Plan == c.Plan && was.Endpoint == c.Endpoint
+		})
+	})
+}
+
 // unguarded is true in the lab's variant that withholds the leases' clock, to show what harm goes unseen without quiet periods or a governor.
 func (b *Brain) unguarded() bool { return b.frontEnds.unixMs == 0 }
 

@@ -209,10 +209,15 @@ func (a *All) Advance(now mono.Time) (changes []Change, save *pb.PolicyState) {
 	}
 	a.governAcross(now)
 	a.drawCurves(now)
-	if a.unsaved && now.Sub(a.savedAt) >= saveGap {
+	if a.Restrained() || a.unsaved && now.Sub(a.savedAt) >= saveGap {
 		save, a.savedAt, a.unsaved = a.save(), now, false
 	}
 	return changes, save
+}
+
+// Restrained reports whether the latest Advance gave some plan a lasting cut. Its save should then not wait.
+func (a *All) Restrained() bool {
+	return slices.ContainsFunc(a.list, func(s *service) bool { return s.out.Restrained })
 }
 
 func (a *All) separateLayouts(now mono.Time) {
