@@ -104,6 +104,31 @@ func (a *Across) RestoreLevels(service string, saved *pb.SavedScope) {
 	a.scope.Restore(levels)
 }
 
+// Save returns the lasting cuts with their victims, without which a successor would not know a relapse for one.
+func (a *Across) Save() (all []*pb.SavedCutAcross) {
+	for _, w := range a.scope.works {
+		if cut := w.save(); cut != nil && w.cause != nil {
+			all = append(all, &pb.SavedCutAcross{Cut: cut, Victim: w.cause.endpoint})
+		}
+	}
+	return all
+}
+
+// Restore takes what Save returned, for the plans that are still held in the same service.
+func (a *Across) Restore(all []*pb.SavedCutAcross, held func(service, plan string) bool) {
+	s := a.scope
+	for _, saved := range all {
+		cut := saved.GetCut()
+		if service, _ := unqualified(cut.GetEndpoint()); !held(service, cut.GetPlan()) {
+			continue
+		}
+		s.Restore(&pb.SavedScope{Cuts: []*pb.SavedCut{cut}})
+		if at, victim := s.byName[cut.Endpoint], s.endpoint(saved.Victim, true); at != nil && victim != nil {
+			s.work(at, cut.Plan).cause = victim.signals[latency]
+		}
+	}
+}
+
 // Forget lifts the cuts of the plans that are gone, have moved or have a new version.
 func (a *Across) Forget(gone func(plan string) bool) {
 	a.scope.drop(func(w *work) bool { return gone(w.plan) })

@@ -1,10 +1,13 @@
 package services
 
 import (
+	"slices"
+
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/control/census"
 	"github.com/lanternfeed/ebb/internal/control/governor"
 	"github.com/lanternfeed/ebb/internal/ops/config"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
 const (
@@ -58,4 +61,12 @@ func (a *All) reconfigureAcross(before *config.Config) {
 		return !configured || is.Version != was.Version || is.Service != was.Service
 	})
 	a.hold(false)
+}
+
+// restoreAcross takes up a predecessor's cuts. Each service has already judged which of them still hold for its plans.
+func (a *All) restoreAcross(saved *pb.PolicyState) {
+	a.across.Restore(saved.GetCutsAcross(), func(service, plan string) bool {
+		s := a.owner(plan)
+		return len(a.list) > 1 && s.name == service && slices.ContainsFunc(s.Belongings().Governor.Cuts, func(c *pb.SavedCut) bool { return c.Plan == plan })
+	})
 }

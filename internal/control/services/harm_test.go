@@ -182,3 +182,26 @@ func TestAnImportDropsTheCutsThatCellsHaveMade(t *testing.T) {
 	s, _, _ := w.all.Status(w.now, "")
 	knownbug.Shows(t, len(s.Cuts) == 0, "only a cell's relay and clients hold its cuts")
 }
+
+func TestARelapseAfterAFailoverDoublesTheRest(t *testing.T) {
+	slowtest.Sweep(t)
+	t.Parallel()
+	w := harmWorld(t, 1, slows)
+	restsFor := func(seconds float64) bool {
+		for range 90 {
+			if w.run(time.Second); slices.ContainsFunc(w.tenants[0].terms.Cuts, func(c *pb.CutStatus) bool { return c.NextTryS > seconds }) {
+				return true
+			}
+		}
+		return false
+	}
+	if !restsFor(15) {
+		t.Fatal("the plan was never cut")
+	}
+	w.failOver()
+	w.all.SetClock(w.now, 1)
+	w.run(20 * time.Second)
+	if !restsFor(15) || w.tenants[0].terms.Cuts[0].NextTryS < 35 {
+		t.Errorf("the next cut is %v", w.tenants[0].terms.Cuts)
+	}
+}

@@ -22,6 +22,7 @@ func (a *All) save() *pb.PolicyState {
 	all := policy.WithBelongings(a.list[0].saved, a.list[0].Belongings())
 	// Those of plans that are gone come last, and are dropped first.
 	all.Services, all.Withdrawals, all.ListsWithdrawals = named, append(withdrawn, all.Withdrawals...), true
+	all.CutsAcross = a.across.Save()
 	return all
 }
 
