@@ -54,7 +54,7 @@ class Ledger:
         return Answer(again, len(batch) - len(refusals), len(refusals) - len(again))
 
     def post_and_leave(self, batch: list[Outcome], timeout: float) -> None:
-        """Awaits no answer, so the batch is still the sender's. An agent tries it for 10 s."""
+        """Awaits no answer, so the batch is still the sender's. An agent keeps trying it if it has room."""
         with contextlib.suppress(OSError), self._posted(batch, self._headers | _HAS_SESSION, timeout):
             pass
 
