@@ -24,6 +24,8 @@ const (
 	keepStepBytes = 16 << 20
 	// keepStepHours are summed up at a time, unless they have nothing to keep.
 	keepStepHours = 4 * dayHours
+	// keepStepBlocks is about how many blocks without stored tallies one step sums up.
+	keepStepBlocks = 16
 	// roomPatience is how long a step waits for the room that the steps before it have freed.
 	roomPatience = 10 * time.Second
 )
@@ -117,6 +119,9 @@ func keepSome(ctx context.Context, db pebble.Reader, l layout, first, last int64
 	if err := errors.Join(err1, err2); err != nil {
 		return nil, first, err
 	}
+	if last, err = stored.withinAStep(next, last); err != nil {
+		return nil, first, err
+	}
 	stored.end++ // As in a report, so that every tally is brought up to date.
 	for hours, found := int64(keepStepHours), false; next < last && !found; hours *= 2 {
 		t, err := stored.of(hourly)
@@ -125,7 +130,7 @@ func keepSome(ctx context.Context, db pebble.Reader, l layout, first, last int64
 			err = t.coverWhole(ctx, heads, from, next)
 		}
 		if found = len(heads) > 0; err == nil {
-			finals, err = t.allToKeep(ctx, kept, heads)
+			finals, next, err = t.allToKeep(ctx, kept, heads, next)
 		}
 		if err != nil {
 			return nil, first, err
@@ -147,18 +152,39 @@ func nextHourWithRecords(db pebble.Reader, first, last int64) (int64, error) {
 	return last, err
 }
 
-func (t *tallier) allToKeep(ctx context.Context, kept map[int64][]tallyHead, records tallyHeads) (finals []*tally, err error) {
+// withinAStep returns how far one step can go from the hour first: to last, or else an hour at least.
+func (t *tallier) withinAStep(first, last int64) (int64, error) {
+	var ends []int64
+	err := tableSummaries.each(t.db, tableSummaries.key(t.tallied), func(_, value []byte) error {
+		var sum summary
+		err := decode(&sum)(value)
+		if hourOf(sum.Newest) >= first {
+			ends = append(ends, hourOf(sum.Newest))
+		}
+		return err
+	})
+	if slices.Sort(ends); len(ends) > keepStepBlocks {
+		last = min(last, max(ends[keepStepBlocks], first+1))
+	}
+	return last, err
+}
+
+// allToKeep takes the heads of the hours before last. It stops short, at next, once it has a step's worth.
+func (t *tallier) allToKeep(ctx context.Context, kept map[int64][]tallyHead, records tallyHeads, last int64) (finals []*tally, next int64, err error) {
+	var size uint64
 	for _, hour := range slices.Sorted(maps.Keys(records)) {
-		if records[hour].TooLarge {
-			return nil, cannotKeep(hour, errTooLarge)
+		if size > keepStepBytes {
+			return finals, hour, nil
+		} else if records[hour].TooLarge {
+			return nil, hour, cannotKeep(hour, errTooLarge)
 		}
 		if final, err := t.toKeep(ctx, kept[hour], records[hour]); err != nil {
-			return nil, err
+			return nil, hour, err
 		} else if final != nil {
-			finals = append(finals, final)
+			finals, size = append(finals, final), size+final.Size
 		}
 	}
-	return finals, nil
+	return finals, last, nil
 }
 
 // toKeep returns a kept tally of those of an hour's records that count, or nil if the kept ones have as much.

@@ -11,6 +11,8 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
+	"github.com/lanternfeed/ebb/internal/value/token"
+	"github.com/lanternfeed/ebb/internal/value/uplift"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -133,4 +135,25 @@ func TestANodeThatTalliesHaveLeftNoByteComesBack(t *testing.T) {
 	c.start(0)
 	eventually(t, "it leads again", func() bool { return c.hosts[0].node.leadership().IsSelf })
 	c.requireEverywhere(want)
+}
+
+func TestAStepOfKeepingSumsUpOnlyAFewBlocks(t *testing.T) {
+	const hours = 3 * keepStepBlocks
+	b := bareWith(t)
+	for hour := range int64(hours) {
+		a := token.Assignment{ID: token.ID{Source: 1, Seq: uint64(hour + 1)}, Issued: historyStart + hour*hourSeconds, SampleRate: 1}
+		b.add([]uplift.Record{{Assignment: a}})
+		b.apply(commandClose.with(0, nil)) // It seals a block.
+	}
+	var kept int
+	for next, last := int64(0), hourOf(historyStart)+hours; next < last; {
+		finals, reached, err := keepSome(t.Context(), b.db, b.layout, next, last)
+		if err != nil || reached <= next || len(finals) > keepStepBlocks {
+			t.Fatalf("a step from hour %d to %d kept %d: %v", next, reached, len(finals), err)
+		}
+		next, kept = reached, kept+len(finals)
+	}
+	if kept != hours {
+		t.Errorf("%d hours of %d were kept", kept, hours)
+	}
 }

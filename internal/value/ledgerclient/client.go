@@ -157,7 +157,12 @@ func whileLeading(ctx context.Context, node ebbv1.LedgerClient, patience time.Du
 
 // onLeader repeats a call until the leader answers it, ctx ends or RetryFor has passed. A refusal
 // is final only from the leader, or from so many nodes that no leader could do without them.
-func onLeader[In, Out any](ctx context.Context, c *Client, call method[In, Out], in In) (out Out, err error) {
+func onLeader[In, Out any](ctx context.Context, c *Client, call method[In, Out], in In) (Out, error) {
+	return onLeaderWithin(ctx, c, c.cfg.RetryFor, call, in)
+}
+
+// onLeaderWithin is onLeader with another RetryFor.
+func onLeaderWithin[In, Out any](ctx context.Context, c *Client, retryFor time.Duration, call method[In, Out], in In) (out Out, err error) {
 	var cause error
 	began, refused := time.Now(), map[string]bool{}
 	limits := backoff.ExponentialBackOff{InitialInterval: firstPatience, Multiplier: 2, MaxInterval: maxPatience}
@@ -205,7 +210,7 @@ func onLeader[In, Out any](ctx context.Context, c *Client, call method[In, Out],
 		c.redial(addr, func() bool {
 			return ctx.Err() != nil || !errors.Is(err, errSilent) && c.leads(ctx, addr)
 		})
-		if !wait.Sleep(ctx, retryPause) || c.cfg.RetryFor > 0 && time.Since(began) >= c.cfg.RetryFor {
+		if !wait.Sleep(ctx, retryPause) || retryFor > 0 && time.Since(began) >= retryFor {
 			return out, fmt.Errorf("no answer from the ledger's leader (%w); last: %w", cmp.Or(ctx.Err(), context.DeadlineExceeded), cause)
 		}
 	}
@@ -303,7 +308,7 @@ func (c *Client) PruneAs(ctx context.Context, p Pruning, progress func(rows uint
 	}
 	for {
 		*limit = before.Unix()
-		step, err := onStep(ctx, c, ebbv1.LedgerClient.Prune, request)
+		step, err := c.pruneStep(ctx, request)
 		if err == nil && p.KeepTallies && step.Before <= 0 && *limit > 0 {
 			err = ErrUpgrading
 		}
@@ -319,6 +324,18 @@ func (c *Client) PruneAs(ctx context.Context, p Pruning, progress func(rows uint
 			return rows, before, nil
 		}
 	}
+}
+
+// keepTimeout is for a step that keeps tallies, which may have to sum up a very busy hour from its records.
+const keepTimeout = 30 * time.Minute
+
+func (c *Client) pruneStep(ctx context.Context, request *ebbv1.PruneRequest) (*ebbv1.PruneResponse, error) {
+	if request.RecordsBefore == 0 {
+		return onStep(ctx, c, ebbv1.LedgerClient.Prune, request)
+	}
+	ctx, cancel := context.WithTimeout(ctx, keepTimeout)
+	defer cancel()
+	return onLeaderWithin(ctx, c, cmp.Or(c.cfg.RetryFor, stepTimeout), ebbv1.LedgerClient.Prune, request)
 }
 
 // stepTimeout is how long one step of a long job waits for a ledger that does not answer.
