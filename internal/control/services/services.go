@@ -81,6 +81,7 @@ type service struct {
 func New(now mono.Time, s Settings, saved *pb.PolicyState, seed uint64) *All {
 	a := &All{seed: seed, common: meter.NewMerger(seed), sharedAt: now, savedAt: now, inTouchUntil: now, governedAt: now, strays: map[string]mono.Time{}}
 	a.configure(now, s, statesIn(saved))
+	a.restoreAcross(saved)
 	a.Set(now, s)
 	return a
 }
@@ -209,10 +210,15 @@ func (a *All) Advance(now mono.Time) (changes []Change, save *pb.PolicyState) {
 	}
 	a.governAcross(now)
 	a.drawCurves(now)
-	if a.unsaved && now.Sub(a.savedAt) >= saveGap {
+	if a.Restrained() || a.unsaved && now.Sub(a.savedAt) >= saveGap {
 		save, a.savedAt, a.unsaved = a.save(), now, false
 	}
 	return changes, save
+}
+
+// Restrained reports whether the latest Advance gave some plan a lasting cut. Its save should then not wait.
+func (a *All) Restrained() bool {
+	return slices.ContainsFunc(a.list, func(s *service) bool { return s.out.Restrained })
 }
 
 func (a *All) separateLayouts(now mono.Time) {
