@@ -8,14 +8,13 @@ import (
 )
 
 const (
-	// The gap between plans starts at firstGap. An order that met congestion doubles it, up to longestGap, but only once in oneQueue.
+	// The gap between plans starts at firstGap. Congestion that meets two orders in a row is no lone pause, and doubles
+	// it, up to longestGap. Orders that are answered within oneQueue count as one.
 	firstGap, longestGap, oneQueue = 50 * time.Millisecond, 2 * time.Second, 50 * time.Millisecond
-	// If congestion is back before the gap is down to recentGap, it is no lone pause. The gap is then at least gapPerExcess
-	// times the congestion, since each of many thin clients hears too seldom for doubling to keep up.
-	gapPerExcess, recentGap = 32, firstGap / 2
-	// In any case the very next plan waits drainPerExcess times the congestion, so that a queue can drain.
-	drainPerExcess = 4
-	// One that met none leaves gapKept of it. It ends under leastGap.
+	// The very next plan also waits for a multiple of the congestion, so that a queue can drain. That is
+	// far more if it lasts, since each of many thin clients hears too seldom for doubling to keep up.
+	waitAfterPause, waitAfterLasting = 4, 32
+	// An order that met none leaves gapKept of the gap. It ends under leastGap.
 	gapKept, leastGap = 0.875, 100 * time.Microsecond
 )
 
@@ -23,23 +22,26 @@ const (
 // wait in the same queues as plans' calls, and a full queue also makes clients leave their cell's dispatcher.
 // Only admits is safe for concurrent use. The zero value holds nothing back.
 type backoff struct {
-	gap, next atomic.Int64 // a time.Duration and a mono.Time
-	doubled   mono.Time
+	gap, next   atomic.Int64 // a time.Duration and a mono.Time
+	congestedAt mono.Time
+	lasting     bool // No order has been quick since then.
 }
 
 // hear takes word of one order, which was queued for excess too long. luck is from 0 to 1, and keeps clients from returning together.
 func (b *backoff) hear(now mono.Time, excess time.Duration, luck func() float64) {
 	switch gap := time.Duration(b.gap.Load()); {
-	case excess <= 0 && gap < leastGap:
-		b.gap.Store(0)
 	case excess <= 0:
-		b.gap.Store(int64(scale(gap, gapKept)))
-	case now.Sub(b.doubled) >= oneQueue:
-		if gap > recentGap {
-			gap = max(2*gap, gapPerExcess*min(excess, longestGap))
+		if b.lasting = false; gap < leastGap {
+			gap = 0
 		}
-		gap, b.doubled = min(max(gap, firstGap), longestGap), now
-		b.next.Store(int64(now.Add(scale(max(gap, min(drainPerExcess*excess, longestGap)), 0.5+luck()))))
+		b.gap.Store(int64(scale(gap, gapKept)))
+	case now.Sub(b.congestedAt) >= oneQueue:
+		wait := waitAfterPause * min(excess, longestGap)
+		if b.lasting {
+			gap, wait = 2*gap, waitAfterLasting*min(excess, longestGap)
+		}
+		gap, b.congestedAt, b.lasting = min(max(gap, firstGap), longestGap), now, true
+		b.next.Store(int64(now.Add(scale(min(max(gap, wait), longestGap), 0.5+luck()))))
 		b.gap.Store(int64(gap))
 	}
 }

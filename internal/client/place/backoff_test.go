@@ -64,7 +64,35 @@ func TestOnePauseOfARelayLeavesOnlyTheFirstGap(t *testing.T) {
 		now = now.Add(ms)
 		b.hear(now, excess, func() float64 { return 0.5 })
 	}
-	if now = now.Add(drainPerExcess * 300 * ms); !b.admits(now) || !b.admits(now.Add(firstGap)) {
+	if now = now.Add(waitAfterPause * 300 * ms); !b.admits(now) || !b.admits(now.Add(firstGap)) {
 		t.Errorf("the gap is %v", time.Duration(b.gap.Load()))
+	}
+}
+
+func TestARelayThatOftenStallsKeepsMuchOfItsWork(t *testing.T) {
+	const requests, apart, stall = 10_000, 10 * ms, 100 * ms
+	var b backoff
+	var stalledUntil, firstWaiting mono.Time
+	random, served := rand.New(rand.NewPCG(1, 0)), 0
+	for i := range requests {
+		now := mono.Time(time.Hour).Add(time.Duration(i) * apart)
+		if now >= stalledUntil && firstWaiting != 0 {
+			b.hear(now, now.Sub(firstWaiting)-20*ms, random.Float64)
+			firstWaiting = 0
+		}
+		if random.IntN(70) == 0 {
+			stalledUntil = now.Add(stall)
+		}
+		switch {
+		case !b.admits(now):
+		case now >= stalledUntil:
+			b.hear(now, 0, random.Float64)
+			served++
+		case firstWaiting == 0:
+			firstWaiting = now
+		}
+	}
+	if served < requests/4 {
+		t.Errorf("%d of %d requests got their plan", served, requests)
 	}
 }
