@@ -11,3 +11,5 @@
 **Test:** `TestTheRunningEstimateCountsAClickOnlyWithItsNotice`.
 
 **Rejected on paper:** dropping such outcomes. A relay keeps some of an outage's notices, and those would count as zeros.
+
+**A weak first test** looked only after 10 s, and passed on the old code. Looking every second showed 0.72 there, and 0.26 with the first fix, which let the outage's last 2 s through. Outcomes from before the notices resumed are now held too.

@@ -57,13 +57,19 @@ type strays struct {
 	// These are when the latest notice came, and was issued.
 	At     time.Duration
 	Issued int64
+	// Resumed is when the first notice after the last gap was issued.
+	Resumed int64
 }
 
 // admits reports whether a record with no name counts now where silence is zero. Otherwise it is held.
 func (s *strays) admits(at time.Duration, r *uplift.Record) bool {
+	far := max(at-s.At, time.Duration(apart(s.Issued, r.Issued))*time.Second) > noticeGap
 	if s.Held.age(at); !r.HasOutcome {
+		if far && s.At != 0 {
+			s.Resumed = r.Issued
+		}
 		s.At, s.Issued = at, r.Issued
-	} else if r.First && s.At != 0 && max(at-s.At, time.Duration(apart(s.Issued, r.Issued))*time.Second) > noticeGap {
+	} else if r.First && s.At != 0 && (far || r.Issued < s.Resumed) {
 		s.Held.hold(r)
 		return false
 	}

@@ -183,11 +183,13 @@ func TestTheRunningEstimateCountsAClickOnlyWithItsNotice(t *testing.T) {
 						rows.Reset()
 					}
 				}
+				if second >= downUntil {
+					if e := b.estimator(true).Estimates().Estimates[0]; math.Abs(e.Uplift-0.1) > 0.025 {
+						t.Fatalf("after %d s, an uplift of 0.1 reads as %v", second, e.Uplift)
+					}
+				}
 			}
 			got := b.estimator(true).Estimates()
-			if e := got.Estimates[0]; math.Abs(e.Uplift-0.1) > 0.025 {
-				t.Errorf("an uplift of 0.1 reads as %v", e)
-			}
 			for range 2 { // From the journal, and then from a checkpoint.
 				if loaded := must(loadStore(b.db, b.layout)).estimators; !proto.Equal(loaded.zero.Estimates(), got) || !maps.Equal(loaded.strays.Held.Newer, b.store.estimators.strays.Held.Newer) {
 					t.Error("a restart changes the estimate, or the clicks that are held")
