@@ -89,6 +89,7 @@ One file for each design decision: the problem, what was tried, and what failed.
 
 ## Clients
 
+- [Outcomes in a spool](outcomes-in-a-spool.md)
 - [The agent runs `Do` for a request that another process serves](agent-and-python-client.md)
 - [The front ends HTTP/1, and pools the backend's connections](front-ends-http1.md)
 - [The front reads along with paired connections](front-reads-along.md)
@@ -142,6 +143,9 @@ One file for each design decision: the problem, what was tried, and what failed.
 
 ## The lab, results and reviews
 
+- [What the fixes of 0.5 cost](cost-of-0.5.md)
+- [Tests changed for 0.5](tests-changed-for-0.5.md)
+- [Tests of the symptoms of the sidecars' old bugs](symptom-tests-of-the-sidecars.md)
 - [Running on many machines](at-scale.md)
 - [Losing a zone on a real network](a-zone-on-a-real-network.md)
 - [How many cores a cell of timed hosts needs](cores-for-a-timed-cell.md)
