@@ -8,12 +8,13 @@ import (
 )
 
 const (
-	// The gap between plans starts at firstGap. Congestion that meets two orders in a row is no lone pause, and doubles
-	// it, up to longestGap. Orders that are answered within oneQueue count as one.
+	// The gap between plans is from firstGap to longestGap. Orders that are answered within oneQueue count as one.
 	firstGap, longestGap, oneQueue = 50 * time.Millisecond, 2 * time.Second, 50 * time.Millisecond
-	// The very next plan also waits for a multiple of the congestion, so that a queue can drain. That is
-	// far more if it lasts, since each of many thin clients hears too seldom for doubling to keep up.
-	waitAfterPause, waitAfterLasting = 4, 32
+	// After congestion, the very next plan waits waitAfterPause times as long, so that a queue can drain.
+	waitAfterPause = 4
+	// Congestion is no lone pause if it meets two orders in a row, or a gap of over lastingGap. The gap then doubles, and is at
+	// least gapPerExcess times the congestion, since each of many thin clients hears too seldom for doubling to keep up.
+	lastingGap, gapPerExcess = 4 * firstGap, 32
 	// An order that met none leaves gapKept of the gap. It ends under leastGap.
 	gapKept, leastGap = 0.875, 100 * time.Microsecond
 )
@@ -37,8 +38,8 @@ func (b *backoff) hear(now mono.Time, excess time.Duration, luck func() float64)
 		b.gap.Store(int64(scale(gap, gapKept)))
 	case now.Sub(b.congestedAt) >= oneQueue:
 		wait := waitAfterPause * min(excess, longestGap)
-		if b.lasting {
-			gap, wait = 2*gap, waitAfterLasting*min(excess, longestGap)
+		if b.lasting || gap > lastingGap {
+			gap = max(2*gap, gapPerExcess*min(excess, longestGap))
 		}
 		gap, b.congestedAt, b.lasting = min(max(gap, firstGap), longestGap), now, true
 		b.next.Store(int64(now.Add(scale(min(max(gap, wait), longestGap), 0.5+luck()))))

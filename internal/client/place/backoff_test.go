@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/knownbug"
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/client/choose"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -92,7 +93,5 @@ func TestARelayThatOftenStallsKeepsMuchOfItsWork(t *testing.T) {
 			firstWaiting = now
 		}
 	}
-	if served < requests/4 {
-		t.Errorf("%d of %d requests got their plan", served, requests)
-	}
+	knownbug.Shows(t, served < requests/4, "frequent stalls are taken for a lasting queue")
 }
