@@ -24,3 +24,20 @@
 
 With one pair on each side, `thin-traffic` went from 0.792 to 0.736, `lopsided-replicas` from 0.600 to 0.565, `real-models` from 0.599 to 0.575 and `wide-store` from 0.477 to 0.471.
 `hidden-store` breaks latency, as it did. `big-hosts`, `ordinary-day`, `zone-loss` and `full-size-day` were not run.
+
+## On real processes
+
+`ebb lab run steady --pairs 1 --no-more-pairs --out DIR`, with 8d8512fb and d747ed6d in turn, on a 32-core AMD EPYC VM whose host was busy. No request failed, and no record was lost.
+
+| Run | Version | Latency | Worst window's p99 | Harvest, latency ignored | Seconds that CPUs waited for the host |
+|---|---|---|---|---|---|
+| Warm-up | 0.4 | Inconclusive | 1.12 | 0.376 | 34 |
+| Warm-up | 0.5 | Holds | 1.02 | 0.652 | 6 |
+| 1 | 0.4 | Broken | 1.19 | 0.665 | 2 |
+| 1 | 0.5 | Broken | **3.92** | 0.652 | 1 |
+| 2 | 0.4 | Inconclusive | 1.10 | 0.589 | 27 |
+| 2 | 0.5 | Broken | 1.26 | 0.485 | 88 |
+| 3 | 0.4 | Broken | 1.15 | 0.238 | 90 |
+| 3 | 0.5 | Inconclusive | 1.13 | 0.573 | 115 |
+
+These are too noisy to show a cost. The window of 3.92, in which 9% of baseline replies were over the limit, came with almost no stolen time, and has not been traced.
