@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -89,13 +90,19 @@ func main() {
 		{PerSecond: 80, Processes: 1, Places: 4},
 		{PerSecond: 80, Processes: 4, Places: 1},
 		{PerSecond: 270, Processes: 8, Places: 1},
+		{PerSecond: 100, Processes: 1, Places: 1000, Plan: 300 * time.Millisecond},
+		{PerSecond: 100, Processes: 1, Places: 14, Sheds: true, Plan: 300 * time.Millisecond},
+		{PerSecond: 80, Processes: 1, Places: 8, Unseen: 40 * time.Millisecond},
+		{PerSecond: 100, Processes: 1, Places: 24, Unseen: 130 * time.Millisecond, Plan: 150 * time.Millisecond},
 	} {
+		plan := cmp.Or(s.Plan, 50*time.Millisecond)
+		s.Plan = 0
 		alone := s.Run(2, rules[0].make)
-		s.Plan = 50 * time.Millisecond
-		fmt.Printf("%+v; with no plan, %.2f%% are refused\n", s, 100*alone.Refused)
+		s.Plan = plan
+		fmt.Printf("%+v; with no plan, %.3f%% are refused\n", s, 100*alone.Refused)
 		for _, rule := range rules {
 			o := s.Run(2, rule.make)
-			fmt.Printf("  %-8s p99 x%-8.2f refused %5.2f%%  enhanced %3.0f%%  wasted %2.0f%%\n", rule.name, float64(o.P99)/float64(alone.P99), 100*o.Refused, 100*o.Enhanced, 100*o.Wasted)
+			fmt.Printf("  %-8s p99 x%-8.2f refused %6.3f%%  enhanced %3.0f%%  wasted %2.0f%%\n", rule.name, float64(o.P99)/float64(alone.P99), 100*o.Refused, 100*o.Enhanced, 100*o.Wasted)
 		}
 	}
 }

@@ -30,6 +30,8 @@ type Service struct {
 	Plan              time.Duration
 	// Before is how long a request has its place before the rule sees it.
 	Before time.Duration
+	// Unseen is about how long it keeps its place after the rule has seen it leave.
+	Unseen time.Duration
 	// Other, unless zero, is about how long the requests of a second endpoint take. They are as many, and need no place.
 	Other time.Duration
 }
@@ -56,6 +58,7 @@ type request struct {
 	arrived  mono.Time
 	baseline time.Duration
 	luck     float64
+	unseen   time.Duration
 }
 
 type run struct {
@@ -71,6 +74,7 @@ type run struct {
 // Run gives each process a new rule. A seed always brings the same requests.
 func (s Service) Run(seed uint64, newRule func() Rule) Outcome {
 	r, random := &run{Service: s}, rand.New(rand.NewPCG(seed, 0))
+	other := rand.New(rand.NewPCG(seed, 1))
 	for range s.Processes {
 		r.processes = append(r.processes, &process{Rule: newRule()})
 	}
@@ -78,7 +82,7 @@ func (s Service) Run(seed uint64, newRule func() Rule) Outcome {
 	for range requests {
 		next = next.Add(time.Duration(random.ExpFloat64() / s.PerSecond * 1e9))
 		r.advance(next)
-		r.queue = append(r.queue, request{next, time.Duration(20e6 * math.Exp(0.6*random.NormFloat64())), random.Float64()})
+		r.queue = append(r.queue, request{next, time.Duration(20e6 * math.Exp(0.6*random.NormFloat64())), random.Float64(), time.Duration((0.5 + other.Float64()) * float64(s.Unseen))})
 		if p := r.processes[0]; s.Other > 0 {
 			seat := r.enter(p, "other")
 			r.after(time.Duration(random.ExpFloat64()*float64(s.Other)), func() { p.Leave(r.now, &seat, 0) })
@@ -128,10 +132,12 @@ func (r *run) enter(p *process, endpoint string) room.Seat {
 func (r *run) serve(p *process, q request) {
 	seat := r.enter(p, "home")
 	reply := func() {
-		p.open--
 		p.Leave(r.now, &seat, 0)
-		r.times = append(r.times, r.now.Sub(q.arrived))
-		r.accept()
+		r.after(q.unseen, func() {
+			p.open--
+			r.times = append(r.times, r.now.Sub(q.arrived))
+			r.accept()
+		})
 	}
 	r.after(q.baseline, func() {
 		switch {
