@@ -118,7 +118,16 @@ func (b *httpBackend) exchangeOn(conn net.Conn, r *http.Request) (answer, error)
 		_, err = io.Copy(io.Discard, resp.Body)
 	}
 	dropHopHeaders(resp.Header)
+	b.keepRedirectInside(resp)
 	return answer{resp.StatusCode, resp.Header, resp.Trailer, body, conduit.CheckEnd(resp)}, err
+}
+
+// keepRedirectInside takes the backend's own address out of a redirect, which would lead extra work past the proxy.
+func (b *httpBackend) keepRedirectInside(resp *http.Response) {
+	path, own := strings.CutPrefix(resp.Header.Get("Location"), "http://"+b.addr+"/")
+	if own && resp.StatusCode/100 == 3 && strings.IndexAny(path, `/\`) != 0 { // That would be read as another host.
+		resp.Header.Set("Location", "/"+path)
+	}
 }
 
 // dropHopHeaders takes out the headers that speak of one connection: RFC 9110, section 7.6.1.
