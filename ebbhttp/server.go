@@ -31,7 +31,7 @@ const (
 
 // Middleware tells g of each baseline request, so that extra work gives way to it. It drops the
 // caller's Ebb-* headers, which anyone could have written. Extra work passes through untouched, so
-// one wrapped handler may serve both kinds.
+// one wrapped handler may serve both kinds. A WebSocket or a tunnel counts only until it is open.
 func Middleware(g *gate.Gate, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if gate.IsExtra(r.Context()) {
@@ -39,7 +39,13 @@ func Middleware(g *gate.Gate, next http.Handler) http.Handler {
 			return
 		}
 		call := g.Admit(r.Context())
-		defer call.End()
+		if r.Header.Get("Upgrade") == "" && r.Method != http.MethodConnect {
+			defer call.End()
+		} else {
+			u := &upgrading{ResponseWriter: w, call: call}
+			defer u.over.Do(u.call.End)
+			w = u
+		}
 		clean := withoutEbbHeaders(r)
 		if clean != r && r.MultipartForm == nil {
 			defer removeUploads(clean)
