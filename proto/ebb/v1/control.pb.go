@@ -542,7 +542,9 @@ type GateClaim struct {
 	// From a relay: the longest that a plan which it admits under the answering grant may run.
 	LongestPlanNs int64 `protobuf:"varint,41,opt,name=longest_plan_ns,json=longestPlanNs,proto3" json:"longest_plan_ns,omitempty"`
 	// Those of the grant's stopped_plans of which a handler has yet to return.
-	RunningPlans  []string `protobuf:"bytes,60,rep,name=running_plans,json=runningPlans,proto3" json:"running_plans,omitempty"`
+	RunningPlans []string `protobuf:"bytes,60,rep,name=running_plans,json=runningPlans,proto3" json:"running_plans,omitempty"`
+	// The same for its stopped_zones.
+	RunningZones  []string `protobuf:"bytes,71,rep,name=running_zones,json=runningZones,proto3" json:"running_zones,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -668,6 +670,13 @@ func (x *GateClaim) GetRunningPlans() []string {
 	return nil
 }
 
+func (x *GateClaim) GetRunningZones() []string {
+	if x != nil {
+		return x.RunningZones
+	}
+	return nil
+}
+
 type GateAllowance struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Gate          uint64                 `protobuf:"fixed64,1,opt,name=gate,proto3" json:"gate,omitempty"`
@@ -691,7 +700,9 @@ type GateAllowance struct {
 	// To a relay: the part of each slice that it loses if it misses a renewal.
 	Brief map[string]float64 `protobuf:"bytes,41,rep,name=brief,proto3" json:"brief,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// As in Delegation.
-	StoppedPlans  []string `protobuf:"bytes,60,rep,name=stopped_plans,json=stoppedPlans,proto3" json:"stopped_plans,omitempty"`
+	StoppedPlans []string `protobuf:"bytes,60,rep,name=stopped_plans,json=stoppedPlans,proto3" json:"stopped_plans,omitempty"`
+	// The zones that an operator has stopped. No gate may work for their requests.
+	StoppedZones  []string `protobuf:"bytes,71,rep,name=stopped_zones,json=stoppedZones,proto3" json:"stopped_zones,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -817,6 +828,13 @@ func (x *GateAllowance) GetStoppedPlans() []string {
 	return nil
 }
 
+func (x *GateAllowance) GetStoppedZones() []string {
+	if x != nil {
+		return x.StoppedZones
+	}
+	return nil
+}
+
 // GateRecord is one gate as its relay sees it. Of two records with one id, that
 // with the greater (session, revision) stands.
 type GateRecord struct {
@@ -849,9 +867,11 @@ type GateRecord struct {
 	// Its claims have running_plans, which those of 0.3 lack.
 	NamesRunningPlans bool `protobuf:"varint,60,opt,name=names_running_plans,json=namesRunningPlans,proto3" json:"names_running_plans,omitempty"`
 	// It has left its relay, and may well be running still.
-	CutOff        bool `protobuf:"varint,70,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CutOff bool `protobuf:"varint,70,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
+	// Its claims have running_zones, which those of 0.4 lack.
+	NamesRunningZones bool `protobuf:"varint,71,opt,name=names_running_zones,json=namesRunningZones,proto3" json:"names_running_zones,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GateRecord) Reset() {
@@ -999,6 +1019,13 @@ func (x *GateRecord) GetNamesRunningPlans() bool {
 func (x *GateRecord) GetCutOff() bool {
 	if x != nil {
 		return x.CutOff
+	}
+	return false
+}
+
+func (x *GateRecord) GetNamesRunningZones() bool {
+	if x != nil {
+		return x.NamesRunningZones
 	}
 	return false
 }
@@ -2703,7 +2730,7 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\x05relax\x18\b \x01(\bR\x05relax\x12\x1b\n" +
 	"\tno_ledger\x18\t \x01(\bR\bnoLedger\x12\x18\n" +
 	"\acluster\x18\x0f \x01(\tR\acluster\x12\x10\n" +
-	"\x03far\x18\x1e \x01(\bR\x03far\"\xb7\x06\n" +
+	"\x03far\x18\x1e \x01(\bR\x03far\"\xdc\x06\n" +
 	"\tGateClaim\x12\x12\n" +
 	"\x04gate\x18\x01 \x01(\x06R\x04gate\x12\x12\n" +
 	"\x04pool\x18\x02 \x01(\tR\x04pool\x12\x14\n" +
@@ -2718,7 +2745,8 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	" \x03(\v2\".ebb.v1.GateClaim.CommonDrawsEntryR\vcommonDraws\x122\n" +
 	"\x05drawn\x18( \x03(\v2\x1c.ebb.v1.GateClaim.DrawnEntryR\x05drawn\x12&\n" +
 	"\x0flongest_plan_ns\x18) \x01(\x03R\rlongestPlanNs\x12#\n" +
-	"\rrunning_plans\x18< \x03(\tR\frunningPlans\x1a7\n" +
+	"\rrunning_plans\x18< \x03(\tR\frunningPlans\x12#\n" +
+	"\rrunning_zones\x18G \x03(\tR\frunningZones\x1a7\n" +
 	"\tHeldEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1a8\n" +
@@ -2736,7 +2764,7 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"DrawnEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xc2\x04\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xe7\x04\n" +
 	"\rGateAllowance\x12\x12\n" +
 	"\x04gate\x18\x01 \x01(\x06R\x04gate\x12\x14\n" +
 	"\x05share\x18\x02 \x01(\x01R\x05share\x12$\n" +
@@ -2752,14 +2780,15 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"zone_cells\x18\x1e \x03(\tR\tzoneCells\x12\x1c\n" +
 	"\tdelegated\x18( \x01(\bR\tdelegated\x126\n" +
 	"\x05brief\x18) \x03(\v2 .ebb.v1.GateAllowance.BriefEntryR\x05brief\x12#\n" +
-	"\rstopped_plans\x18< \x03(\tR\fstoppedPlans\x1a9\n" +
+	"\rstopped_plans\x18< \x03(\tR\fstoppedPlans\x12#\n" +
+	"\rstopped_zones\x18G \x03(\tR\fstoppedZones\x1a9\n" +
 	"\vSlicesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1a8\n" +
 	"\n" +
 	"BriefEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xbc\x03\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xec\x03\n" +
 	"\n" +
 	"GateRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
@@ -2780,7 +2809,8 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"zone_cells\x18\x0f \x03(\tR\tzoneCells\x12\x12\n" +
 	"\x04kept\x18( \x01(\bR\x04kept\x12.\n" +
 	"\x13names_running_plans\x18< \x01(\bR\x11namesRunningPlans\x12\x17\n" +
-	"\acut_off\x18F \x01(\bR\x06cutOffJ\x04\b\r\x10\x0e\"L\n" +
+	"\acut_off\x18F \x01(\bR\x06cutOff\x12.\n" +
+	"\x13names_running_zones\x18G \x01(\bR\x11namesRunningZonesJ\x04\b\r\x10\x0e\"L\n" +
 	"\bGateNews\x12(\n" +
 	"\x05gates\x18\x01 \x03(\v2\x12.ebb.v1.GateRecordR\x05gates\x12\x16\n" +
 	"\x06lapsed\x18( \x03(\x06R\x06lapsed\"\x8e\x01\n" +

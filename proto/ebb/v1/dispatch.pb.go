@@ -519,8 +519,10 @@ type Order struct {
 	// The shards that a stage with all_shards runs on.
 	Shards []string `protobuf:"bytes,21,rep,name=shards,proto3" json:"shards,omitempty"`
 	// Of a forwarded call: as in the Job that makes it, with the versions that have answered that job since.
-	VersionSeed   uint64            `protobuf:"fixed64,30,opt,name=version_seed,json=versionSeed,proto3" json:"version_seed,omitempty"`
-	Versions      map[string]string `protobuf:"bytes,31,rep,name=versions,proto3" json:"versions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	VersionSeed uint64            `protobuf:"fixed64,30,opt,name=version_seed,json=versionSeed,proto3" json:"version_seed,omitempty"`
+	Versions    map[string]string `protobuf:"bytes,31,rep,name=versions,proto3" json:"versions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The zone of the front end that has the request, if it states one.
+	Zone          string `protobuf:"bytes,75,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -672,6 +674,13 @@ func (x *Order) GetVersions() map[string]string {
 		return x.Versions
 	}
 	return nil
+}
+
+func (x *Order) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
 }
 
 type OrderStage struct {
@@ -1563,7 +1572,9 @@ type Job struct {
 	// The same for all of a request's jobs, so that the calls which they forward choose the same version of a model.
 	VersionSeed uint64 `protobuf:"fixed64,30,opt,name=version_seed,json=versionSeed,proto3" json:"version_seed,omitempty"`
 	// The versions that the request is already using, by pool.
-	Versions      map[string]string `protobuf:"bytes,31,rep,name=versions,proto3" json:"versions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Versions map[string]string `protobuf:"bytes,31,rep,name=versions,proto3" json:"versions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// As in Order.
+	Zone          string `protobuf:"bytes,75,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1736,6 +1747,13 @@ func (x *Job) GetVersions() map[string]string {
 		return x.Versions
 	}
 	return nil
+}
+
+func (x *Job) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
 }
 
 // FromGate is a gate's state, and perhaps news of one job.
@@ -2159,7 +2177,7 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\x06failed\x18\x03 \x01(\bR\x06failed\x12\x12\n" +
 	"\x04done\x18\x04 \x01(\bR\x04done\x12\x1d\n" +
 	"\n" +
-	"wants_turn\x18\x05 \x01(\bR\twantsTurn\"\x9e\x04\n" +
+	"wants_turn\x18\x05 \x01(\bR\twantsTurn\"\xb2\x04\n" +
 	"\x05Order\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\tR\x04plan\x12*\n" +
 	"\x06stages\x18\x02 \x03(\v2\x12.ebb.v1.OrderStageR\x06stages\x12\x14\n" +
@@ -2178,7 +2196,8 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\x06awaits\x18\x14 \x01(\bR\x06awaits\x12\x16\n" +
 	"\x06shards\x18\x15 \x03(\tR\x06shards\x12!\n" +
 	"\fversion_seed\x18\x1e \x01(\x06R\vversionSeed\x127\n" +
-	"\bversions\x18\x1f \x03(\v2\x1b.ebb.v1.Order.VersionsEntryR\bversions\x1a;\n" +
+	"\bversions\x18\x1f \x03(\v2\x1b.ebb.v1.Order.VersionsEntryR\bversions\x12\x12\n" +
+	"\x04zone\x18K \x01(\tR\x04zone\x1a;\n" +
 	"\rVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xae\x02\n" +
@@ -2261,7 +2280,7 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\x04ping\x18\x04 \x01(\bR\x04ping\x12\x1d\n" +
 	"\n" +
 	"blame_plan\x18\x05 \x01(\tR\tblamePlan\x12+\n" +
-	"\agranted\x18< \x01(\v2\x11.ebb.v1.CallGrantR\agranted\"\xd6\x04\n" +
+	"\agranted\x18< \x01(\v2\x11.ebb.v1.CallGrantR\agranted\"\xea\x04\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04pool\x18\x02 \x01(\tR\x04pool\x12\x14\n" +
@@ -2284,7 +2303,8 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\areplies\x18\x11 \x03(\fR\areplies\x12\x12\n" +
 	"\x04sole\x18\x12 \x01(\bR\x04sole\x12!\n" +
 	"\fversion_seed\x18\x1e \x01(\x06R\vversionSeed\x125\n" +
-	"\bversions\x18\x1f \x03(\v2\x19.ebb.v1.Job.VersionsEntryR\bversions\x1a;\n" +
+	"\bversions\x18\x1f \x03(\v2\x19.ebb.v1.Job.VersionsEntryR\bversions\x12\x12\n" +
+	"\x04zone\x18K \x01(\tR\x04zone\x1a;\n" +
 	"\rVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa5\x05\n" +

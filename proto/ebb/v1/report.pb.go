@@ -95,7 +95,7 @@ type ClientReport struct {
 	Troubles       []*Trouble `protobuf:"bytes,9,rep,name=troubles,proto3" json:"troubles,omitempty"`
 	// The requests whose baseline failed. They have no time, so they are in no endpoint, attempt or shard.
 	Failed uint64 `protobuf:"varint,10,opt,name=failed,proto3" json:"failed,omitempty"`
-	// The cuts that the clients' dispatchers have made, for status.
+	// The cuts that the clients' dispatchers have made. To a dispatcher, a new client sends the Terms' cell_cuts.
 	Cuts []*CutStatus `protobuf:"bytes,11,rep,name=cuts,proto3" json:"cuts,omitempty"`
 	// As in CellTerms. Only a report to a dispatcher has it.
 	Saved []byte `protobuf:"bytes,60,opt,name=saved,proto3" json:"saved,omitempty"`

@@ -1885,7 +1885,9 @@ type Belongings struct {
 	Governor    *SavedScope        `protobuf:"bytes,3,opt,name=governor,proto3" json:"governor,omitempty"`
 	Pools       []*SavedPool       `protobuf:"bytes,4,rep,name=pools,proto3" json:"pools,omitempty"`
 	// The ledger keeps its weights under the numbers of these layouts.
-	Features      []*FeatureTerms `protobuf:"bytes,5,rep,name=features,proto3" json:"features,omitempty"`
+	Features []*FeatureTerms `protobuf:"bytes,5,rep,name=features,proto3" json:"features,omitempty"`
+	// In a bequest: as in PolicyState.
+	CutsAcross    []*SavedCutAcross `protobuf:"bytes,6,rep,name=cuts_across,json=cutsAcross,proto3" json:"cuts_across,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1951,6 +1953,13 @@ func (x *Belongings) GetPools() []*SavedPool {
 func (x *Belongings) GetFeatures() []*FeatureTerms {
 	if x != nil {
 		return x.Features
+	}
+	return nil
+}
+
+func (x *Belongings) GetCutsAcross() []*SavedCutAcross {
+	if x != nil {
+		return x.CutsAcross
 	}
 	return nil
 }
@@ -2471,108 +2480,6 @@ func (x *SavedCell) GetCutoffs() []*CellCutoff {
 	return nil
 }
 
-type SavedCut struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Plan     string                 `protobuf:"bytes,1,opt,name=plan,proto3" json:"plan,omitempty"`
-	Endpoint string                 `protobuf:"bytes,2,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
-	Evidence string                 `protobuf:"bytes,3,opt,name=evidence,proto3" json:"evidence,omitempty"`
-	// Attempts a second: those allowed, those that last did harm, and those before the first cut.
-	Limit   float64 `protobuf:"fixed64,4,opt,name=limit,proto3" json:"limit,omitempty"`
-	Harmful float64 `protobuf:"fixed64,5,opt,name=harmful,proto3" json:"harmful,omitempty"`
-	Whole   float64 `protobuf:"fixed64,6,opt,name=whole,proto3" json:"whole,omitempty"`
-	// How often the harm has been confirmed.
-	Strikes       uint32  `protobuf:"varint,7,opt,name=strikes,proto3" json:"strikes,omitempty"`
-	RestS         float64 `protobuf:"fixed64,8,opt,name=rest_s,json=restS,proto3" json:"rest_s,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SavedCut) Reset() {
-	*x = SavedCut{}
-	mi := &file_ebb_v1_status_proto_msgTypes[26]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SavedCut) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SavedCut) ProtoMessage() {}
-
-func (x *SavedCut) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[26]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SavedCut.ProtoReflect.Descriptor instead.
-func (*SavedCut) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{26}
-}
-
-func (x *SavedCut) GetPlan() string {
-	if x != nil {
-		return x.Plan
-	}
-	return ""
-}
-
-func (x *SavedCut) GetEndpoint() string {
-	if x != nil {
-		return x.Endpoint
-	}
-	return ""
-}
-
-func (x *SavedCut) GetEvidence() string {
-	if x != nil {
-		return x.Evidence
-	}
-	return ""
-}
-
-func (x *SavedCut) GetLimit() float64 {
-	if x != nil {
-		return x.Limit
-	}
-	return 0
-}
-
-func (x *SavedCut) GetHarmful() float64 {
-	if x != nil {
-		return x.Harmful
-	}
-	return 0
-}
-
-func (x *SavedCut) GetWhole() float64 {
-	if x != nil {
-		return x.Whole
-	}
-	return 0
-}
-
-func (x *SavedCut) GetStrikes() uint32 {
-	if x != nil {
-		return x.Strikes
-	}
-	return 0
-}
-
-func (x *SavedCut) GetRestS() float64 {
-	if x != nil {
-		return x.RestS
-	}
-	return 0
-}
-
 // SavedSignal is the usual level of an endpoint's latency or failures.
 type SavedSignal struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -2589,7 +2496,7 @@ type SavedSignal struct {
 
 func (x *SavedSignal) Reset() {
 	*x = SavedSignal{}
-	mi := &file_ebb_v1_status_proto_msgTypes[27]
+	mi := &file_ebb_v1_status_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2601,7 +2508,7 @@ func (x *SavedSignal) String() string {
 func (*SavedSignal) ProtoMessage() {}
 
 func (x *SavedSignal) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[27]
+	mi := &file_ebb_v1_status_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2614,7 +2521,7 @@ func (x *SavedSignal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedSignal.ProtoReflect.Descriptor instead.
 func (*SavedSignal) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{27}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SavedSignal) GetEndpoint() string {
@@ -2674,7 +2581,7 @@ type SavedTail struct {
 
 func (x *SavedTail) Reset() {
 	*x = SavedTail{}
-	mi := &file_ebb_v1_status_proto_msgTypes[28]
+	mi := &file_ebb_v1_status_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2686,7 +2593,7 @@ func (x *SavedTail) String() string {
 func (*SavedTail) ProtoMessage() {}
 
 func (x *SavedTail) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[28]
+	mi := &file_ebb_v1_status_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2699,7 +2606,7 @@ func (x *SavedTail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedTail.ProtoReflect.Descriptor instead.
 func (*SavedTail) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{28}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SavedTail) GetEndpoint() string {
@@ -2764,6 +2671,9 @@ type SavedPlan struct {
 	Imported []*PlanCost `protobuf:"bytes,30,rep,name=imported,proto3" json:"imported,omitempty"`
 	// Present if the plan has given up growth that it has yet to regain.
 	Retreat *SavedRetreat `protobuf:"bytes,31,opt,name=retreat,proto3" json:"retreat,omitempty"`
+	// The version's lasting cuts in cells. While it is not configured, cuts has the leader's.
+	CellCuts []*CutStatus `protobuf:"bytes,32,rep,name=cell_cuts,json=cellCuts,proto3" json:"cell_cuts,omitempty"`
+	Cuts     []*SavedCut  `protobuf:"bytes,33,rep,name=cuts,proto3" json:"cuts,omitempty"`
 	// The parts of cost that follow a change of cost_per_hour.
 	PoolCosts     []*SavedPoolCost `protobuf:"bytes,40,rep,name=pool_costs,json=poolCosts,proto3" json:"pool_costs,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2772,7 +2682,7 @@ type SavedPlan struct {
 
 func (x *SavedPlan) Reset() {
 	*x = SavedPlan{}
-	mi := &file_ebb_v1_status_proto_msgTypes[29]
+	mi := &file_ebb_v1_status_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2784,7 +2694,7 @@ func (x *SavedPlan) String() string {
 func (*SavedPlan) ProtoMessage() {}
 
 func (x *SavedPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[29]
+	mi := &file_ebb_v1_status_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2797,7 +2707,7 @@ func (x *SavedPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedPlan.ProtoReflect.Descriptor instead.
 func (*SavedPlan) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{29}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SavedPlan) GetName() string {
@@ -2884,6 +2794,20 @@ func (x *SavedPlan) GetRetreat() *SavedRetreat {
 	return nil
 }
 
+func (x *SavedPlan) GetCellCuts() []*CutStatus {
+	if x != nil {
+		return x.CellCuts
+	}
+	return nil
+}
+
+func (x *SavedPlan) GetCuts() []*SavedCut {
+	if x != nil {
+		return x.Cuts
+	}
+	return nil
+}
+
 func (x *SavedPlan) GetPoolCosts() []*SavedPoolCost {
 	if x != nil {
 		return x.PoolCosts
@@ -2903,7 +2827,7 @@ type SavedPoolCost struct {
 
 func (x *SavedPoolCost) Reset() {
 	*x = SavedPoolCost{}
-	mi := &file_ebb_v1_status_proto_msgTypes[30]
+	mi := &file_ebb_v1_status_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2915,7 +2839,7 @@ func (x *SavedPoolCost) String() string {
 func (*SavedPoolCost) ProtoMessage() {}
 
 func (x *SavedPoolCost) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[30]
+	mi := &file_ebb_v1_status_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2928,7 +2852,7 @@ func (x *SavedPoolCost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedPoolCost.ProtoReflect.Descriptor instead.
 func (*SavedPoolCost) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{30}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SavedPoolCost) GetPool() string {
@@ -2967,7 +2891,7 @@ type SavedRetreat struct {
 
 func (x *SavedRetreat) Reset() {
 	*x = SavedRetreat{}
-	mi := &file_ebb_v1_status_proto_msgTypes[31]
+	mi := &file_ebb_v1_status_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2979,7 +2903,7 @@ func (x *SavedRetreat) String() string {
 func (*SavedRetreat) ProtoMessage() {}
 
 func (x *SavedRetreat) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[31]
+	mi := &file_ebb_v1_status_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2992,7 +2916,7 @@ func (x *SavedRetreat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedRetreat.ProtoReflect.Descriptor instead.
 func (*SavedRetreat) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{31}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SavedRetreat) GetAllowed() float64 {
@@ -3041,7 +2965,7 @@ type PlanCost struct {
 
 func (x *PlanCost) Reset() {
 	*x = PlanCost{}
-	mi := &file_ebb_v1_status_proto_msgTypes[32]
+	mi := &file_ebb_v1_status_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3053,7 +2977,7 @@ func (x *PlanCost) String() string {
 func (*PlanCost) ProtoMessage() {}
 
 func (x *PlanCost) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[32]
+	mi := &file_ebb_v1_status_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3066,7 +2990,7 @@ func (x *PlanCost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanCost.ProtoReflect.Descriptor instead.
 func (*PlanCost) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{32}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *PlanCost) GetName() string {
@@ -3142,7 +3066,7 @@ type SavedWithdrawal struct {
 
 func (x *SavedWithdrawal) Reset() {
 	*x = SavedWithdrawal{}
-	mi := &file_ebb_v1_status_proto_msgTypes[33]
+	mi := &file_ebb_v1_status_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3154,7 +3078,7 @@ func (x *SavedWithdrawal) String() string {
 func (*SavedWithdrawal) ProtoMessage() {}
 
 func (x *SavedWithdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[33]
+	mi := &file_ebb_v1_status_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3167,7 +3091,7 @@ func (x *SavedWithdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedWithdrawal.ProtoReflect.Descriptor instead.
 func (*SavedWithdrawal) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{33}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SavedWithdrawal) GetSegment() string {
@@ -3225,7 +3149,7 @@ type BrokenGuardrail struct {
 
 func (x *BrokenGuardrail) Reset() {
 	*x = BrokenGuardrail{}
-	mi := &file_ebb_v1_status_proto_msgTypes[34]
+	mi := &file_ebb_v1_status_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3237,7 +3161,7 @@ func (x *BrokenGuardrail) String() string {
 func (*BrokenGuardrail) ProtoMessage() {}
 
 func (x *BrokenGuardrail) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[34]
+	mi := &file_ebb_v1_status_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3250,7 +3174,7 @@ func (x *BrokenGuardrail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BrokenGuardrail.ProtoReflect.Descriptor instead.
 func (*BrokenGuardrail) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{34}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *BrokenGuardrail) GetOutcome() string {
@@ -3468,14 +3392,16 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"cutsAcrossJ\x04\b\f\x10\rJ\x04\b\x10\x10\x11J\x04\b\x11\x10\x12\"L\n" +
 	"\x0eSavedCutAcross\x12\"\n" +
 	"\x03cut\x18\x01 \x01(\v2\x10.ebb.v1.SavedCutR\x03cut\x12\x16\n" +
-	"\x06victim\x18\x02 \x01(\tR\x06victim\"\xfb\x01\n" +
+	"\x06victim\x18\x02 \x01(\tR\x06victim\"\xb4\x02\n" +
 	"\n" +
 	"Belongings\x12'\n" +
 	"\x05plans\x18\x01 \x03(\v2\x11.ebb.v1.SavedPlanR\x05plans\x129\n" +
 	"\vwithdrawals\x18\x02 \x03(\v2\x17.ebb.v1.SavedWithdrawalR\vwithdrawals\x12.\n" +
 	"\bgovernor\x18\x03 \x01(\v2\x12.ebb.v1.SavedScopeR\bgovernor\x12'\n" +
 	"\x05pools\x18\x04 \x03(\v2\x11.ebb.v1.SavedPoolR\x05pools\x120\n" +
-	"\bfeatures\x18\x05 \x03(\v2\x14.ebb.v1.FeatureTermsR\bfeatures\"M\n" +
+	"\bfeatures\x18\x05 \x03(\v2\x14.ebb.v1.FeatureTermsR\bfeatures\x127\n" +
+	"\vcuts_across\x18\x06 \x03(\v2\x16.ebb.v1.SavedCutAcrossR\n" +
+	"cutsAcross\"M\n" +
 	"\fSavedService\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x05state\x18\x02 \x01(\v2\x13.ebb.v1.PolicyStateR\x05state\"<\n" +
@@ -3518,16 +3444,7 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\tSavedCell\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
 	"\x05scope\x18\x02 \x01(\v2\x12.ebb.v1.SavedScopeR\x05scope\x12,\n" +
-	"\acutoffs\x18\x03 \x03(\v2\x12.ebb.v1.CellCutoffR\acutoffs\"\xcd\x01\n" +
-	"\bSavedCut\x12\x12\n" +
-	"\x04plan\x18\x01 \x01(\tR\x04plan\x12\x1a\n" +
-	"\bendpoint\x18\x02 \x01(\tR\bendpoint\x12\x1a\n" +
-	"\bevidence\x18\x03 \x01(\tR\bevidence\x12\x14\n" +
-	"\x05limit\x18\x04 \x01(\x01R\x05limit\x12\x18\n" +
-	"\aharmful\x18\x05 \x01(\x01R\aharmful\x12\x14\n" +
-	"\x05whole\x18\x06 \x01(\x01R\x05whole\x12\x18\n" +
-	"\astrikes\x18\a \x01(\rR\astrikes\x12\x15\n" +
-	"\x06rest_s\x18\b \x01(\x01R\x05restS\"\x9d\x01\n" +
+	"\acutoffs\x18\x03 \x03(\v2\x12.ebb.v1.CellCutoffR\acutoffs\"\x9d\x01\n" +
 	"\vSavedSignal\x12\x1a\n" +
 	"\bendpoint\x18\x01 \x01(\tR\bendpoint\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\rR\x04kind\x12\x14\n" +
@@ -3541,7 +3458,7 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\x06age_ms\x18\x03 \x01(\x03R\x05ageMs\x12\x15\n" +
 	"\x06p50_us\x18\x04 \x01(\x03R\x05p50Us\x12\x17\n" +
 	"\abody_us\x18\x05 \x01(\x03R\x06bodyUs\x12\x18\n" +
-	"\aunknown\x18\x06 \x01(\x01R\aunknownJ\x04\b\a\x10\b\"\xb5\x04\n" +
+	"\aunknown\x18\x06 \x01(\x01R\aunknownJ\x04\b\a\x10\b\"\x8b\x05\n" +
 	"\tSavedPlan\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12\x1f\n" +
@@ -3556,7 +3473,9 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"testedRuns\x12\x14\n" +
 	"\x05bound\x18\x13 \x01(\x01R\x05bound\x12,\n" +
 	"\bimported\x18\x1e \x03(\v2\x10.ebb.v1.PlanCostR\bimported\x12.\n" +
-	"\aretreat\x18\x1f \x01(\v2\x14.ebb.v1.SavedRetreatR\aretreat\x124\n" +
+	"\aretreat\x18\x1f \x01(\v2\x14.ebb.v1.SavedRetreatR\aretreat\x12.\n" +
+	"\tcell_cuts\x18  \x03(\v2\x11.ebb.v1.CutStatusR\bcellCuts\x12$\n" +
+	"\x04cuts\x18! \x03(\v2\x10.ebb.v1.SavedCutR\x04cuts\x124\n" +
 	"\n" +
 	"pool_costs\x18( \x03(\v2\x15.ebb.v1.SavedPoolCostR\tpoolCostsB\x13\n" +
 	"\x11_enhanced_repliesB\x14\n" +
@@ -3618,7 +3537,7 @@ func file_ebb_v1_status_proto_rawDescGZIP() []byte {
 }
 
 var file_ebb_v1_status_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ebb_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_ebb_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_ebb_v1_status_proto_goTypes = []any{
 	(HarmTest)(0),           // 0: ebb.v1.HarmTest
 	(*PolicyStatus)(nil),    // 1: ebb.v1.PolicyStatus
@@ -3647,20 +3566,20 @@ var file_ebb_v1_status_proto_goTypes = []any{
 	(*SavedVerdict)(nil),    // 24: ebb.v1.SavedVerdict
 	(*SavedDose)(nil),       // 25: ebb.v1.SavedDose
 	(*SavedCell)(nil),       // 26: ebb.v1.SavedCell
-	(*SavedCut)(nil),        // 27: ebb.v1.SavedCut
-	(*SavedSignal)(nil),     // 28: ebb.v1.SavedSignal
-	(*SavedTail)(nil),       // 29: ebb.v1.SavedTail
-	(*SavedPlan)(nil),       // 30: ebb.v1.SavedPlan
-	(*SavedPoolCost)(nil),   // 31: ebb.v1.SavedPoolCost
-	(*SavedRetreat)(nil),    // 32: ebb.v1.SavedRetreat
-	(*PlanCost)(nil),        // 33: ebb.v1.PlanCost
-	(*SavedWithdrawal)(nil), // 34: ebb.v1.SavedWithdrawal
-	(*BrokenGuardrail)(nil), // 35: ebb.v1.BrokenGuardrail
-	nil,                     // 36: ebb.v1.PolicyStatus.ReasonsEntry
-	(*CutStatus)(nil),       // 37: ebb.v1.CutStatus
-	(PlanMode)(0),           // 38: ebb.v1.PlanMode
-	(*ValueTerms)(nil),      // 39: ebb.v1.ValueTerms
-	(*Terms)(nil),           // 40: ebb.v1.Terms
+	(*SavedSignal)(nil),     // 27: ebb.v1.SavedSignal
+	(*SavedTail)(nil),       // 28: ebb.v1.SavedTail
+	(*SavedPlan)(nil),       // 29: ebb.v1.SavedPlan
+	(*SavedPoolCost)(nil),   // 30: ebb.v1.SavedPoolCost
+	(*SavedRetreat)(nil),    // 31: ebb.v1.SavedRetreat
+	(*PlanCost)(nil),        // 32: ebb.v1.PlanCost
+	(*SavedWithdrawal)(nil), // 33: ebb.v1.SavedWithdrawal
+	(*BrokenGuardrail)(nil), // 34: ebb.v1.BrokenGuardrail
+	nil,                     // 35: ebb.v1.PolicyStatus.ReasonsEntry
+	(*CutStatus)(nil),       // 36: ebb.v1.CutStatus
+	(PlanMode)(0),           // 37: ebb.v1.PlanMode
+	(*ValueTerms)(nil),      // 38: ebb.v1.ValueTerms
+	(*Terms)(nil),           // 39: ebb.v1.Terms
+	(*SavedCut)(nil),        // 40: ebb.v1.SavedCut
 	(*FeatureTerms)(nil),    // 41: ebb.v1.FeatureTerms
 	(*CellCutoff)(nil),      // 42: ebb.v1.CellCutoff
 }
@@ -3671,52 +3590,55 @@ var file_ebb_v1_status_proto_depIdxs = []int32{
 	7,  // 3: ebb.v1.PolicyStatus.advice:type_name -> ebb.v1.Advice
 	5,  // 4: ebb.v1.PolicyStatus.caps:type_name -> ebb.v1.CapStatus
 	10, // 5: ebb.v1.PolicyStatus.plans:type_name -> ebb.v1.PlanStatus
-	36, // 6: ebb.v1.PolicyStatus.reasons:type_name -> ebb.v1.PolicyStatus.ReasonsEntry
-	37, // 7: ebb.v1.PolicyStatus.cuts:type_name -> ebb.v1.CutStatus
+	35, // 6: ebb.v1.PolicyStatus.reasons:type_name -> ebb.v1.PolicyStatus.ReasonsEntry
+	36, // 7: ebb.v1.PolicyStatus.cuts:type_name -> ebb.v1.CutStatus
 	4,  // 8: ebb.v1.PolicyStatus.stores:type_name -> ebb.v1.StoreStatus
 	8,  // 9: ebb.v1.Advice.curve:type_name -> ebb.v1.ValuePoint
 	7,  // 10: ebb.v1.AdviceList.advice:type_name -> ebb.v1.Advice
-	38, // 11: ebb.v1.PlanStatus.mode:type_name -> ebb.v1.PlanMode
+	37, // 11: ebb.v1.PlanStatus.mode:type_name -> ebb.v1.PlanMode
 	12, // 12: ebb.v1.PlanStatus.stages:type_name -> ebb.v1.StageStatus
 	13, // 13: ebb.v1.PlanStatus.segments:type_name -> ebb.v1.SegmentStatus
 	11, // 14: ebb.v1.PlanStatus.troubles:type_name -> ebb.v1.TroubleStatus
-	39, // 15: ebb.v1.SegmentStatus.value:type_name -> ebb.v1.ValueTerms
+	38, // 15: ebb.v1.SegmentStatus.value:type_name -> ebb.v1.ValueTerms
 	16, // 16: ebb.v1.Explanation.constraints:type_name -> ebb.v1.Constraint
 	15, // 17: ebb.v1.Explanation.zones:type_name -> ebb.v1.ZoneExplanation
 	16, // 18: ebb.v1.ZoneExplanation.constraint:type_name -> ebb.v1.Constraint
-	40, // 19: ebb.v1.PolicyState.terms:type_name -> ebb.v1.Terms
+	39, // 19: ebb.v1.PolicyState.terms:type_name -> ebb.v1.Terms
 	22, // 20: ebb.v1.PolicyState.pools:type_name -> ebb.v1.SavedPool
-	29, // 21: ebb.v1.PolicyState.tails:type_name -> ebb.v1.SavedTail
-	30, // 22: ebb.v1.PolicyState.plans:type_name -> ebb.v1.SavedPlan
-	34, // 23: ebb.v1.PolicyState.withdrawals:type_name -> ebb.v1.SavedWithdrawal
+	28, // 21: ebb.v1.PolicyState.tails:type_name -> ebb.v1.SavedTail
+	29, // 22: ebb.v1.PolicyState.plans:type_name -> ebb.v1.SavedPlan
+	33, // 23: ebb.v1.PolicyState.withdrawals:type_name -> ebb.v1.SavedWithdrawal
 	23, // 24: ebb.v1.PolicyState.governor:type_name -> ebb.v1.SavedScope
 	21, // 25: ebb.v1.PolicyState.horizon:type_name -> ebb.v1.GrantVersion
 	20, // 26: ebb.v1.PolicyState.services:type_name -> ebb.v1.SavedService
 	18, // 27: ebb.v1.PolicyState.cuts_across:type_name -> ebb.v1.SavedCutAcross
-	27, // 28: ebb.v1.SavedCutAcross.cut:type_name -> ebb.v1.SavedCut
-	30, // 29: ebb.v1.Belongings.plans:type_name -> ebb.v1.SavedPlan
-	34, // 30: ebb.v1.Belongings.withdrawals:type_name -> ebb.v1.SavedWithdrawal
+	40, // 28: ebb.v1.SavedCutAcross.cut:type_name -> ebb.v1.SavedCut
+	29, // 29: ebb.v1.Belongings.plans:type_name -> ebb.v1.SavedPlan
+	33, // 30: ebb.v1.Belongings.withdrawals:type_name -> ebb.v1.SavedWithdrawal
 	23, // 31: ebb.v1.Belongings.governor:type_name -> ebb.v1.SavedScope
 	22, // 32: ebb.v1.Belongings.pools:type_name -> ebb.v1.SavedPool
 	41, // 33: ebb.v1.Belongings.features:type_name -> ebb.v1.FeatureTerms
-	17, // 34: ebb.v1.SavedService.state:type_name -> ebb.v1.PolicyState
-	0,  // 35: ebb.v1.SavedPool.cut_by:type_name -> ebb.v1.HarmTest
-	27, // 36: ebb.v1.SavedScope.cuts:type_name -> ebb.v1.SavedCut
-	28, // 37: ebb.v1.SavedScope.signals:type_name -> ebb.v1.SavedSignal
-	24, // 38: ebb.v1.SavedScope.verdicts:type_name -> ebb.v1.SavedVerdict
-	25, // 39: ebb.v1.SavedVerdict.doses:type_name -> ebb.v1.SavedDose
-	23, // 40: ebb.v1.SavedCell.scope:type_name -> ebb.v1.SavedScope
-	42, // 41: ebb.v1.SavedCell.cutoffs:type_name -> ebb.v1.CellCutoff
-	33, // 42: ebb.v1.SavedPlan.imported:type_name -> ebb.v1.PlanCost
-	32, // 43: ebb.v1.SavedPlan.retreat:type_name -> ebb.v1.SavedRetreat
-	31, // 44: ebb.v1.SavedPlan.pool_costs:type_name -> ebb.v1.SavedPoolCost
-	31, // 45: ebb.v1.PlanCost.pool_costs:type_name -> ebb.v1.SavedPoolCost
-	35, // 46: ebb.v1.SavedWithdrawal.guardrails:type_name -> ebb.v1.BrokenGuardrail
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	18, // 34: ebb.v1.Belongings.cuts_across:type_name -> ebb.v1.SavedCutAcross
+	17, // 35: ebb.v1.SavedService.state:type_name -> ebb.v1.PolicyState
+	0,  // 36: ebb.v1.SavedPool.cut_by:type_name -> ebb.v1.HarmTest
+	40, // 37: ebb.v1.SavedScope.cuts:type_name -> ebb.v1.SavedCut
+	27, // 38: ebb.v1.SavedScope.signals:type_name -> ebb.v1.SavedSignal
+	24, // 39: ebb.v1.SavedScope.verdicts:type_name -> ebb.v1.SavedVerdict
+	25, // 40: ebb.v1.SavedVerdict.doses:type_name -> ebb.v1.SavedDose
+	23, // 41: ebb.v1.SavedCell.scope:type_name -> ebb.v1.SavedScope
+	42, // 42: ebb.v1.SavedCell.cutoffs:type_name -> ebb.v1.CellCutoff
+	32, // 43: ebb.v1.SavedPlan.imported:type_name -> ebb.v1.PlanCost
+	31, // 44: ebb.v1.SavedPlan.retreat:type_name -> ebb.v1.SavedRetreat
+	36, // 45: ebb.v1.SavedPlan.cell_cuts:type_name -> ebb.v1.CutStatus
+	40, // 46: ebb.v1.SavedPlan.cuts:type_name -> ebb.v1.SavedCut
+	30, // 47: ebb.v1.SavedPlan.pool_costs:type_name -> ebb.v1.SavedPoolCost
+	30, // 48: ebb.v1.PlanCost.pool_costs:type_name -> ebb.v1.SavedPoolCost
+	34, // 49: ebb.v1.SavedWithdrawal.guardrails:type_name -> ebb.v1.BrokenGuardrail
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_status_proto_init() }
@@ -3727,15 +3649,15 @@ func file_ebb_v1_status_proto_init() {
 	file_ebb_v1_features_proto_init()
 	file_ebb_v1_terms_proto_init()
 	file_ebb_v1_status_proto_msgTypes[9].OneofWrappers = []any{}
-	file_ebb_v1_status_proto_msgTypes[29].OneofWrappers = []any{}
-	file_ebb_v1_status_proto_msgTypes[32].OneofWrappers = []any{}
+	file_ebb_v1_status_proto_msgTypes[28].OneofWrappers = []any{}
+	file_ebb_v1_status_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ebb_v1_status_proto_rawDesc), len(file_ebb_v1_status_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   36,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

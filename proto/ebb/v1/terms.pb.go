@@ -164,8 +164,10 @@ type Terms struct {
 	Features []*FeatureTerms `protobuf:"bytes,20,rep,name=features,proto3" json:"features,omitempty"`
 	// Tokens may name a request as the control of several plans. See Estimates.
 	SharesControls bool `protobuf:"varint,21,opt,name=shares_controls,json=sharesControls,proto3" json:"shares_controls,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The lasting cuts that cells have lately told of. A new client obeys them until its dispatcher has spoken, and passes them on to it.
+	CellCuts      []*CutStatus `protobuf:"bytes,22,rep,name=cell_cuts,json=cellCuts,proto3" json:"cell_cuts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Terms) Reset() {
@@ -303,6 +305,13 @@ func (x *Terms) GetSharesControls() bool {
 	return false
 }
 
+func (x *Terms) GetCellCuts() []*CutStatus {
+	if x != nil {
+		return x.CellCuts
+	}
+	return nil
+}
+
 // CutStatus is one limit that the governor has put on a plan.
 type CutStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -321,7 +330,10 @@ type CutStatus struct {
 	// The most attempts a second at one client, which stops a burst.
 	ClientRate float64 `protobuf:"fixed64,8,opt,name=client_rate,json=clientRate,proto3" json:"client_rate,omitempty"`
 	// A dispatcher made the cut, so it holds only in the cell, which may be the one with no name.
-	Local         bool `protobuf:"varint,9,opt,name=local,proto3" json:"local,omitempty"`
+	Local bool `protobuf:"varint,9,opt,name=local,proto3" json:"local,omitempty"`
+	// For a lasting cut of a dispatcher's: what a successor needs to go on with it, and the plan's version as in PlanCount.
+	Lasting       *SavedCut `protobuf:"bytes,10,opt,name=lasting,proto3" json:"lasting,omitempty"`
+	Version       string    `protobuf:"bytes,11,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -419,6 +431,122 @@ func (x *CutStatus) GetLocal() bool {
 	return false
 }
 
+func (x *CutStatus) GetLasting() *SavedCut {
+	if x != nil {
+		return x.Lasting
+	}
+	return nil
+}
+
+func (x *CutStatus) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+type SavedCut struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Plan     string                 `protobuf:"bytes,1,opt,name=plan,proto3" json:"plan,omitempty"`
+	Endpoint string                 `protobuf:"bytes,2,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
+	Evidence string                 `protobuf:"bytes,3,opt,name=evidence,proto3" json:"evidence,omitempty"`
+	// Attempts a second: those allowed, those that last did harm, and those before the first cut.
+	Limit   float64 `protobuf:"fixed64,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	Harmful float64 `protobuf:"fixed64,5,opt,name=harmful,proto3" json:"harmful,omitempty"`
+	Whole   float64 `protobuf:"fixed64,6,opt,name=whole,proto3" json:"whole,omitempty"`
+	// How often the harm has been confirmed.
+	Strikes       uint32  `protobuf:"varint,7,opt,name=strikes,proto3" json:"strikes,omitempty"`
+	RestS         float64 `protobuf:"fixed64,8,opt,name=rest_s,json=restS,proto3" json:"rest_s,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SavedCut) Reset() {
+	*x = SavedCut{}
+	mi := &file_ebb_v1_terms_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SavedCut) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SavedCut) ProtoMessage() {}
+
+func (x *SavedCut) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_terms_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SavedCut.ProtoReflect.Descriptor instead.
+func (*SavedCut) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SavedCut) GetPlan() string {
+	if x != nil {
+		return x.Plan
+	}
+	return ""
+}
+
+func (x *SavedCut) GetEndpoint() string {
+	if x != nil {
+		return x.Endpoint
+	}
+	return ""
+}
+
+func (x *SavedCut) GetEvidence() string {
+	if x != nil {
+		return x.Evidence
+	}
+	return ""
+}
+
+func (x *SavedCut) GetLimit() float64 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *SavedCut) GetHarmful() float64 {
+	if x != nil {
+		return x.Harmful
+	}
+	return 0
+}
+
+func (x *SavedCut) GetWhole() float64 {
+	if x != nil {
+		return x.Whole
+	}
+	return 0
+}
+
+func (x *SavedCut) GetStrikes() uint32 {
+	if x != nil {
+		return x.Strikes
+	}
+	return 0
+}
+
+func (x *SavedCut) GetRestS() float64 {
+	if x != nil {
+		return x.RestS
+	}
+	return 0
+}
+
 // CellTerms is what a dispatcher adds to the leader's terms for its own clients. It can only allow less.
 type CellTerms struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -436,7 +564,7 @@ type CellTerms struct {
 
 func (x *CellTerms) Reset() {
 	*x = CellTerms{}
-	mi := &file_ebb_v1_terms_proto_msgTypes[2]
+	mi := &file_ebb_v1_terms_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -448,7 +576,7 @@ func (x *CellTerms) String() string {
 func (*CellTerms) ProtoMessage() {}
 
 func (x *CellTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_terms_proto_msgTypes[2]
+	mi := &file_ebb_v1_terms_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -461,7 +589,7 @@ func (x *CellTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellTerms.ProtoReflect.Descriptor instead.
 func (*CellTerms) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{2}
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CellTerms) GetCuts() []*CutStatus {
@@ -512,7 +640,7 @@ type CellCutoff struct {
 
 func (x *CellCutoff) Reset() {
 	*x = CellCutoff{}
-	mi := &file_ebb_v1_terms_proto_msgTypes[3]
+	mi := &file_ebb_v1_terms_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -524,7 +652,7 @@ func (x *CellCutoff) String() string {
 func (*CellCutoff) ProtoMessage() {}
 
 func (x *CellCutoff) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_terms_proto_msgTypes[3]
+	mi := &file_ebb_v1_terms_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -537,7 +665,7 @@ func (x *CellCutoff) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellCutoff.ProtoReflect.Descriptor instead.
 func (*CellCutoff) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{3}
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CellCutoff) GetEndpoint() string {
@@ -572,7 +700,7 @@ type QuietPeriod struct {
 
 func (x *QuietPeriod) Reset() {
 	*x = QuietPeriod{}
-	mi := &file_ebb_v1_terms_proto_msgTypes[4]
+	mi := &file_ebb_v1_terms_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -584,7 +712,7 @@ func (x *QuietPeriod) String() string {
 func (*QuietPeriod) ProtoMessage() {}
 
 func (x *QuietPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_terms_proto_msgTypes[4]
+	mi := &file_ebb_v1_terms_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -597,7 +725,7 @@ func (x *QuietPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuietPeriod.ProtoReflect.Descriptor instead.
 func (*QuietPeriod) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{4}
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *QuietPeriod) GetStartMs() int64 {
@@ -641,7 +769,7 @@ type PoolTerms struct {
 
 func (x *PoolTerms) Reset() {
 	*x = PoolTerms{}
-	mi := &file_ebb_v1_terms_proto_msgTypes[5]
+	mi := &file_ebb_v1_terms_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -653,7 +781,7 @@ func (x *PoolTerms) String() string {
 func (*PoolTerms) ProtoMessage() {}
 
 func (x *PoolTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_terms_proto_msgTypes[5]
+	mi := &file_ebb_v1_terms_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -666,7 +794,7 @@ func (x *PoolTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolTerms.ProtoReflect.Descriptor instead.
 func (*PoolTerms) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{5}
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PoolTerms) GetName() string {
@@ -757,7 +885,7 @@ type ZoneTerms struct {
 
 func (x *ZoneTerms) Reset() {
 	*x = ZoneTerms{}
-	mi := &file_ebb_v1_terms_proto_msgTypes[6]
+	mi := &file_ebb_v1_terms_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -769,7 +897,7 @@ func (x *ZoneTerms) String() string {
 func (*ZoneTerms) ProtoMessage() {}
 
 func (x *ZoneTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_terms_proto_msgTypes[6]
+	mi := &file_ebb_v1_terms_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -782,7 +910,7 @@ func (x *ZoneTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ZoneTerms.ProtoReflect.Descriptor instead.
 func (*ZoneTerms) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{6}
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ZoneTerms) GetName() string {
@@ -812,7 +940,7 @@ type ShardTerms struct {
 
 func (x *ShardTerms) Reset() {
 	*x = ShardTerms{}
-	mi := &file_ebb_v1_terms_proto_msgTypes[7]
+	mi := &file_ebb_v1_terms_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -824,7 +952,7 @@ func (x *ShardTerms) String() string {
 func (*ShardTerms) ProtoMessage() {}
 
 func (x *ShardTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_terms_proto_msgTypes[7]
+	mi := &file_ebb_v1_terms_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -837,7 +965,7 @@ func (x *ShardTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardTerms.ProtoReflect.Descriptor instead.
 func (*ShardTerms) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{7}
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ShardTerms) GetName() string {
@@ -879,7 +1007,7 @@ type CapTerms struct {
 
 func (x *CapTerms) Reset() {
 	*x = CapTerms{}
-	mi := &file_ebb_v1_terms_proto_msgTypes[8]
+	mi := &file_ebb_v1_terms_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -891,7 +1019,7 @@ func (x *CapTerms) String() string {
 func (*CapTerms) ProtoMessage() {}
 
 func (x *CapTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_terms_proto_msgTypes[8]
+	mi := &file_ebb_v1_terms_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -904,7 +1032,7 @@ func (x *CapTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CapTerms.ProtoReflect.Descriptor instead.
 func (*CapTerms) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{8}
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CapTerms) GetName() string {
@@ -955,7 +1083,7 @@ type PlanTerms struct {
 
 func (x *PlanTerms) Reset() {
 	*x = PlanTerms{}
-	mi := &file_ebb_v1_terms_proto_msgTypes[9]
+	mi := &file_ebb_v1_terms_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -967,7 +1095,7 @@ func (x *PlanTerms) String() string {
 func (*PlanTerms) ProtoMessage() {}
 
 func (x *PlanTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_terms_proto_msgTypes[9]
+	mi := &file_ebb_v1_terms_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -980,7 +1108,7 @@ func (x *PlanTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanTerms.ProtoReflect.Descriptor instead.
 func (*PlanTerms) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{9}
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PlanTerms) GetName() string {
@@ -1080,7 +1208,7 @@ type Surcharge struct {
 
 func (x *Surcharge) Reset() {
 	*x = Surcharge{}
-	mi := &file_ebb_v1_terms_proto_msgTypes[10]
+	mi := &file_ebb_v1_terms_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1092,7 +1220,7 @@ func (x *Surcharge) String() string {
 func (*Surcharge) ProtoMessage() {}
 
 func (x *Surcharge) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_terms_proto_msgTypes[10]
+	mi := &file_ebb_v1_terms_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1105,7 +1233,7 @@ func (x *Surcharge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Surcharge.ProtoReflect.Descriptor instead.
 func (*Surcharge) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{10}
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Surcharge) GetSizeClass() uint32 {
@@ -1134,7 +1262,7 @@ type ForwardedCost struct {
 
 func (x *ForwardedCost) Reset() {
 	*x = ForwardedCost{}
-	mi := &file_ebb_v1_terms_proto_msgTypes[11]
+	mi := &file_ebb_v1_terms_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1146,7 +1274,7 @@ func (x *ForwardedCost) String() string {
 func (*ForwardedCost) ProtoMessage() {}
 
 func (x *ForwardedCost) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_terms_proto_msgTypes[11]
+	mi := &file_ebb_v1_terms_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1159,7 +1287,7 @@ func (x *ForwardedCost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedCost.ProtoReflect.Descriptor instead.
 func (*ForwardedCost) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{11}
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ForwardedCost) GetPool() string {
@@ -1196,7 +1324,7 @@ type StageTerms struct {
 
 func (x *StageTerms) Reset() {
 	*x = StageTerms{}
-	mi := &file_ebb_v1_terms_proto_msgTypes[12]
+	mi := &file_ebb_v1_terms_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1208,7 +1336,7 @@ func (x *StageTerms) String() string {
 func (*StageTerms) ProtoMessage() {}
 
 func (x *StageTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_terms_proto_msgTypes[12]
+	mi := &file_ebb_v1_terms_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1221,7 +1349,7 @@ func (x *StageTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageTerms.ProtoReflect.Descriptor instead.
 func (*StageTerms) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{12}
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StageTerms) GetName() string {
@@ -1290,7 +1418,7 @@ type DrawTerms struct {
 
 func (x *DrawTerms) Reset() {
 	*x = DrawTerms{}
-	mi := &file_ebb_v1_terms_proto_msgTypes[13]
+	mi := &file_ebb_v1_terms_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1302,7 +1430,7 @@ func (x *DrawTerms) String() string {
 func (*DrawTerms) ProtoMessage() {}
 
 func (x *DrawTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_terms_proto_msgTypes[13]
+	mi := &file_ebb_v1_terms_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1315,7 +1443,7 @@ func (x *DrawTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrawTerms.ProtoReflect.Descriptor instead.
 func (*DrawTerms) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{13}
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DrawTerms) GetCap() string {
@@ -1355,7 +1483,7 @@ type EndpointTerms struct {
 
 func (x *EndpointTerms) Reset() {
 	*x = EndpointTerms{}
-	mi := &file_ebb_v1_terms_proto_msgTypes[14]
+	mi := &file_ebb_v1_terms_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1367,7 +1495,7 @@ func (x *EndpointTerms) String() string {
 func (*EndpointTerms) ProtoMessage() {}
 
 func (x *EndpointTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_terms_proto_msgTypes[14]
+	mi := &file_ebb_v1_terms_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1380,7 +1508,7 @@ func (x *EndpointTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndpointTerms.ProtoReflect.Descriptor instead.
 func (*EndpointTerms) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{14}
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *EndpointTerms) GetName() string {
@@ -1448,7 +1576,7 @@ type SegmentTerms struct {
 
 func (x *SegmentTerms) Reset() {
 	*x = SegmentTerms{}
-	mi := &file_ebb_v1_terms_proto_msgTypes[15]
+	mi := &file_ebb_v1_terms_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1460,7 +1588,7 @@ func (x *SegmentTerms) String() string {
 func (*SegmentTerms) ProtoMessage() {}
 
 func (x *SegmentTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_terms_proto_msgTypes[15]
+	mi := &file_ebb_v1_terms_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1473,7 +1601,7 @@ func (x *SegmentTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentTerms.ProtoReflect.Descriptor instead.
 func (*SegmentTerms) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{15}
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SegmentTerms) GetName() string {
@@ -1533,7 +1661,7 @@ type ValueTerms struct {
 
 func (x *ValueTerms) Reset() {
 	*x = ValueTerms{}
-	mi := &file_ebb_v1_terms_proto_msgTypes[16]
+	mi := &file_ebb_v1_terms_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1545,7 +1673,7 @@ func (x *ValueTerms) String() string {
 func (*ValueTerms) ProtoMessage() {}
 
 func (x *ValueTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_terms_proto_msgTypes[16]
+	mi := &file_ebb_v1_terms_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1558,7 +1686,7 @@ func (x *ValueTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValueTerms.ProtoReflect.Descriptor instead.
 func (*ValueTerms) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{16}
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ValueTerms) GetSlope() float64 {
@@ -1628,7 +1756,7 @@ var File_ebb_v1_terms_proto protoreflect.FileDescriptor
 
 const file_ebb_v1_terms_proto_rawDesc = "" +
 	"\n" +
-	"\x12ebb/v1/terms.proto\x12\x06ebb.v1\x1a\x15ebb/v1/features.proto\"\xe2\x04\n" +
+	"\x12ebb/v1/terms.proto\x12\x06ebb.v1\x1a\x15ebb/v1/features.proto\"\x92\x05\n" +
 	"\x05Terms\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x18\n" +
 	"\astopped\x18\x02 \x01(\bR\astopped\x12'\n" +
@@ -1647,7 +1775,8 @@ const file_ebb_v1_terms_proto_rawDesc = "" +
 	"\rquiet_periods\x18\v \x03(\v2\x13.ebb.v1.QuietPeriodR\fquietPeriods\x12%\n" +
 	"\x04cuts\x18\f \x03(\v2\x11.ebb.v1.CutStatusR\x04cuts\x120\n" +
 	"\bfeatures\x18\x14 \x03(\v2\x14.ebb.v1.FeatureTermsR\bfeatures\x12'\n" +
-	"\x0fshares_controls\x18\x15 \x01(\bR\x0esharesControls\"\xec\x01\n" +
+	"\x0fshares_controls\x18\x15 \x01(\bR\x0esharesControls\x12.\n" +
+	"\tcell_cuts\x18\x16 \x03(\v2\x11.ebb.v1.CutStatusR\bcellCuts\"\xb2\x02\n" +
 	"\tCutStatus\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\tR\x04plan\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12\x1a\n" +
@@ -1659,7 +1788,19 @@ const file_ebb_v1_terms_proto_rawDesc = "" +
 	"\x05share\x18\a \x01(\x01R\x05share\x12\x1f\n" +
 	"\vclient_rate\x18\b \x01(\x01R\n" +
 	"clientRate\x12\x14\n" +
-	"\x05local\x18\t \x01(\bR\x05local\"\xb3\x01\n" +
+	"\x05local\x18\t \x01(\bR\x05local\x12*\n" +
+	"\alasting\x18\n" +
+	" \x01(\v2\x10.ebb.v1.SavedCutR\alasting\x12\x18\n" +
+	"\aversion\x18\v \x01(\tR\aversion\"\xcd\x01\n" +
+	"\bSavedCut\x12\x12\n" +
+	"\x04plan\x18\x01 \x01(\tR\x04plan\x12\x1a\n" +
+	"\bendpoint\x18\x02 \x01(\tR\bendpoint\x12\x1a\n" +
+	"\bevidence\x18\x03 \x01(\tR\bevidence\x12\x14\n" +
+	"\x05limit\x18\x04 \x01(\x01R\x05limit\x12\x18\n" +
+	"\aharmful\x18\x05 \x01(\x01R\aharmful\x12\x14\n" +
+	"\x05whole\x18\x06 \x01(\x01R\x05whole\x12\x18\n" +
+	"\astrikes\x18\a \x01(\rR\astrikes\x12\x15\n" +
+	"\x06rest_s\x18\b \x01(\x01R\x05restS\"\xb3\x01\n" +
 	"\tCellTerms\x12%\n" +
 	"\x04cuts\x18\x01 \x03(\v2\x11.ebb.v1.CutStatusR\x04cuts\x12\x1a\n" +
 	"\btroubled\x18\x02 \x03(\tR\btroubled\x12,\n" +
@@ -1790,55 +1931,58 @@ func file_ebb_v1_terms_proto_rawDescGZIP() []byte {
 }
 
 var file_ebb_v1_terms_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_ebb_v1_terms_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_ebb_v1_terms_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_ebb_v1_terms_proto_goTypes = []any{
 	(PlanMode)(0),         // 0: ebb.v1.PlanMode
 	(StageKind)(0),        // 1: ebb.v1.StageKind
 	(*Terms)(nil),         // 2: ebb.v1.Terms
 	(*CutStatus)(nil),     // 3: ebb.v1.CutStatus
-	(*CellTerms)(nil),     // 4: ebb.v1.CellTerms
-	(*CellCutoff)(nil),    // 5: ebb.v1.CellCutoff
-	(*QuietPeriod)(nil),   // 6: ebb.v1.QuietPeriod
-	(*PoolTerms)(nil),     // 7: ebb.v1.PoolTerms
-	(*ZoneTerms)(nil),     // 8: ebb.v1.ZoneTerms
-	(*ShardTerms)(nil),    // 9: ebb.v1.ShardTerms
-	(*CapTerms)(nil),      // 10: ebb.v1.CapTerms
-	(*PlanTerms)(nil),     // 11: ebb.v1.PlanTerms
-	(*Surcharge)(nil),     // 12: ebb.v1.Surcharge
-	(*ForwardedCost)(nil), // 13: ebb.v1.ForwardedCost
-	(*StageTerms)(nil),    // 14: ebb.v1.StageTerms
-	(*DrawTerms)(nil),     // 15: ebb.v1.DrawTerms
-	(*EndpointTerms)(nil), // 16: ebb.v1.EndpointTerms
-	(*SegmentTerms)(nil),  // 17: ebb.v1.SegmentTerms
-	(*ValueTerms)(nil),    // 18: ebb.v1.ValueTerms
-	(*FeatureTerms)(nil),  // 19: ebb.v1.FeatureTerms
+	(*SavedCut)(nil),      // 4: ebb.v1.SavedCut
+	(*CellTerms)(nil),     // 5: ebb.v1.CellTerms
+	(*CellCutoff)(nil),    // 6: ebb.v1.CellCutoff
+	(*QuietPeriod)(nil),   // 7: ebb.v1.QuietPeriod
+	(*PoolTerms)(nil),     // 8: ebb.v1.PoolTerms
+	(*ZoneTerms)(nil),     // 9: ebb.v1.ZoneTerms
+	(*ShardTerms)(nil),    // 10: ebb.v1.ShardTerms
+	(*CapTerms)(nil),      // 11: ebb.v1.CapTerms
+	(*PlanTerms)(nil),     // 12: ebb.v1.PlanTerms
+	(*Surcharge)(nil),     // 13: ebb.v1.Surcharge
+	(*ForwardedCost)(nil), // 14: ebb.v1.ForwardedCost
+	(*StageTerms)(nil),    // 15: ebb.v1.StageTerms
+	(*DrawTerms)(nil),     // 16: ebb.v1.DrawTerms
+	(*EndpointTerms)(nil), // 17: ebb.v1.EndpointTerms
+	(*SegmentTerms)(nil),  // 18: ebb.v1.SegmentTerms
+	(*ValueTerms)(nil),    // 19: ebb.v1.ValueTerms
+	(*FeatureTerms)(nil),  // 20: ebb.v1.FeatureTerms
 }
 var file_ebb_v1_terms_proto_depIdxs = []int32{
-	7,  // 0: ebb.v1.Terms.pools:type_name -> ebb.v1.PoolTerms
-	8,  // 1: ebb.v1.Terms.zones:type_name -> ebb.v1.ZoneTerms
-	10, // 2: ebb.v1.Terms.caps:type_name -> ebb.v1.CapTerms
-	11, // 3: ebb.v1.Terms.plans:type_name -> ebb.v1.PlanTerms
-	16, // 4: ebb.v1.Terms.endpoints:type_name -> ebb.v1.EndpointTerms
-	17, // 5: ebb.v1.Terms.segments:type_name -> ebb.v1.SegmentTerms
-	6,  // 6: ebb.v1.Terms.quiet_periods:type_name -> ebb.v1.QuietPeriod
+	8,  // 0: ebb.v1.Terms.pools:type_name -> ebb.v1.PoolTerms
+	9,  // 1: ebb.v1.Terms.zones:type_name -> ebb.v1.ZoneTerms
+	11, // 2: ebb.v1.Terms.caps:type_name -> ebb.v1.CapTerms
+	12, // 3: ebb.v1.Terms.plans:type_name -> ebb.v1.PlanTerms
+	17, // 4: ebb.v1.Terms.endpoints:type_name -> ebb.v1.EndpointTerms
+	18, // 5: ebb.v1.Terms.segments:type_name -> ebb.v1.SegmentTerms
+	7,  // 6: ebb.v1.Terms.quiet_periods:type_name -> ebb.v1.QuietPeriod
 	3,  // 7: ebb.v1.Terms.cuts:type_name -> ebb.v1.CutStatus
-	19, // 8: ebb.v1.Terms.features:type_name -> ebb.v1.FeatureTerms
-	3,  // 9: ebb.v1.CellTerms.cuts:type_name -> ebb.v1.CutStatus
-	5,  // 10: ebb.v1.CellTerms.cutoffs:type_name -> ebb.v1.CellCutoff
-	9,  // 11: ebb.v1.PoolTerms.shards:type_name -> ebb.v1.ShardTerms
-	7,  // 12: ebb.v1.ZoneTerms.pools:type_name -> ebb.v1.PoolTerms
-	0,  // 13: ebb.v1.PlanTerms.mode:type_name -> ebb.v1.PlanMode
-	14, // 14: ebb.v1.PlanTerms.stages:type_name -> ebb.v1.StageTerms
-	12, // 15: ebb.v1.PlanTerms.surcharges:type_name -> ebb.v1.Surcharge
-	13, // 16: ebb.v1.PlanTerms.forwarded:type_name -> ebb.v1.ForwardedCost
-	15, // 17: ebb.v1.StageTerms.draws:type_name -> ebb.v1.DrawTerms
-	1,  // 18: ebb.v1.StageTerms.kind:type_name -> ebb.v1.StageKind
-	18, // 19: ebb.v1.SegmentTerms.plans:type_name -> ebb.v1.ValueTerms
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	20, // 8: ebb.v1.Terms.features:type_name -> ebb.v1.FeatureTerms
+	3,  // 9: ebb.v1.Terms.cell_cuts:type_name -> ebb.v1.CutStatus
+	4,  // 10: ebb.v1.CutStatus.lasting:type_name -> ebb.v1.SavedCut
+	3,  // 11: ebb.v1.CellTerms.cuts:type_name -> ebb.v1.CutStatus
+	6,  // 12: ebb.v1.CellTerms.cutoffs:type_name -> ebb.v1.CellCutoff
+	10, // 13: ebb.v1.PoolTerms.shards:type_name -> ebb.v1.ShardTerms
+	8,  // 14: ebb.v1.ZoneTerms.pools:type_name -> ebb.v1.PoolTerms
+	0,  // 15: ebb.v1.PlanTerms.mode:type_name -> ebb.v1.PlanMode
+	15, // 16: ebb.v1.PlanTerms.stages:type_name -> ebb.v1.StageTerms
+	13, // 17: ebb.v1.PlanTerms.surcharges:type_name -> ebb.v1.Surcharge
+	14, // 18: ebb.v1.PlanTerms.forwarded:type_name -> ebb.v1.ForwardedCost
+	16, // 19: ebb.v1.StageTerms.draws:type_name -> ebb.v1.DrawTerms
+	1,  // 20: ebb.v1.StageTerms.kind:type_name -> ebb.v1.StageKind
+	19, // 21: ebb.v1.SegmentTerms.plans:type_name -> ebb.v1.ValueTerms
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_terms_proto_init() }
@@ -1853,7 +1997,7 @@ func file_ebb_v1_terms_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ebb_v1_terms_proto_rawDesc), len(file_ebb_v1_terms_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
