@@ -35,8 +35,8 @@ type harm struct {
 	// scope is nil until a client has reported.
 	scope *governor.Scope
 	tails tails
-	// plans are those that the clients have reported.
-	plans     []string
+	// plans are those that the clients have reported, each with its present version last.
+	plans     []*planVersion
 	steppedAt mono.Time
 	// The clients are asked for a predecessor's state until asksUntil. The last report came at heardAt.
 	asksUntil, heardAt mono.Time
@@ -68,6 +68,7 @@ func (c *Cell) hearBaselines(h *harm, r *pb.ClientReport) {
 		h.asksUntil = c.now.Add(askFor)
 	}
 	h.heardAt = c.now
+	c.takeCuts(h, r.Cuts)
 	c.takeOver(h, r.Saved)
 	h.inbox.AddClient(r)
 	if h.tails.glance(c.now, r.Endpoints) {
@@ -90,9 +91,7 @@ func (c *Cell) govern(h *harm) {
 
 	h.tails.learn(c.now, endpoints, c.busiest())
 	terms := &pb.CellTerms{Cuts: h.scope.Cuts(), Troubled: h.scope.Troubled(), Cutoffs: h.tails.tell(c.now)}
-	for _, cut := range terms.Cuts {
-		cut.Cell, cut.Local = c.cfg.Name, true
-	}
+	c.sign(h, terms.Cuts)
 	if c.now.Sub(h.heardAt) >= awayAfter {
 		h.asksUntil = c.now.Add(askFor)
 	}

@@ -39,21 +39,85 @@ func (c *Cell) save(h *harm) []byte {
 	return encoded
 }
 
-// followPlans gives a service the cuts of each plan that is new to it. The plan has those if its clients used to state another service.
+// sign marks cuts as the cell's, and adds what the leader must keep of them in case the dispatcher and its clients all end.
+func (c *Cell) sign(h *harm, cuts []*pb.CutStatus) {
+	if len(cuts) == 0 {
+		return
+	}
+	lasting := map[[2]string]*pb.SavedCut{}
+	for _, saved := range h.scope.Save().Cuts {
+		lasting[[2]string{saved.Plan, saved.Endpoint}] = saved
+		saved.Plan, saved.Endpoint, saved.Evidence = "", "", ""
+	}
+	for _, cut := range cuts {
+		cut.Cell, cut.Local, cut.Lasting = c.cfg.Name, true, lasting[[2]string{cut.Plan, cut.Endpoint}]
+		if p := h.present(cut.Plan); p != nil {
+			cut.Version = p.version
+		}
+	}
+}
+
+// takeCuts adopts the cell's among the cuts that the leader has kept. A client passes those on if it has no dispatcher's state.
+func (c *Cell) takeCuts(h *harm, cuts []*pb.CutStatus) {
+	for _, cut := range cuts {
+		if c.now < h.asksUntil && cut.Cell == c.cfg.Name && cut.Lasting != nil {
+			saved := proto.CloneOf(cut.Lasting)
+			saved.Plan, saved.Endpoint, saved.Evidence = cut.Plan, cut.Endpoint, cut.Evidence
+			c.followPlan(h, cut.Plan, cut.Version)
+			h.scope.Restore(&pb.SavedScope{Cuts: []*pb.SavedCut{saved}})
+		}
+	}
+}
+
+// planVersion is one that clients have run. Once another has replaced it, it keeps its cuts for a rollback.
+type planVersion struct {
+	name, version string
+	cuts          []*pb.SavedCut
+}
+
+// present returns nil for a plan that is new to the service.
+func (h *harm) present(plan string) *planVersion {
+	for _, p := range slices.Backward(h.plans) {
+		if p.name == plan {
+			return p
+		}
+	}
+	return nil
+}
+
+func (h *harm) savedOf(plan string) *pb.SavedScope {
+	return governor.Only(h.scope.Save(), func(name string) bool { return name == plan })
+}
+
 func (c *Cell) followPlans(h *harm, endpoints []*pb.EndpointReport) {
 	for _, e := range endpoints {
 		for _, count := range e.Plans {
-			if slices.Contains(h.plans, count.Plan) {
-				continue
-			}
-			h.plans = append(h.plans[max(len(h.plans)-rememberedPlans, 0):], count.Plan)
-			for _, other := range c.harms {
-				if other != h && slices.ContainsFunc(other.terms.GetCuts(), func(cut *pb.CutStatus) bool { return cut.Plan == count.Plan }) {
-					h.scope.Restore(governor.Only(other.scope.Save(), func(plan string) bool { return plan == count.Plan }))
-				}
-			}
+			c.followPlan(h, count.Plan, count.Version)
 		}
 	}
+}
+
+// followPlan gives a version the cuts that it had before: until another replaced it, or while its clients stated another service.
+func (c *Cell) followPlan(h *harm, name, version string) {
+	was := h.present(name)
+	switch {
+	case was == nil:
+		for _, other := range c.harms {
+			if other != h && slices.ContainsFunc(other.terms.GetCuts(), func(cut *pb.CutStatus) bool { return cut.Plan == name }) {
+				h.scope.Restore(other.savedOf(name))
+			}
+		}
+	case version == "" || version == was.version:
+		return
+	case was.version != "":
+		was.cuts = h.savedOf(name).Cuts
+		h.scope.Forget(name)
+	}
+	if i := slices.IndexFunc(h.plans, func(p *planVersion) bool { return p.name == name && p.version == version }); i >= 0 {
+		h.scope.Restore(&pb.SavedScope{Cuts: h.plans[i].cuts})
+		h.plans = slices.Delete(h.plans, i, i+1)
+	}
+	h.plans = append(h.plans[max(len(h.plans)-rememberedPlans, 0):], &planVersion{name: name, version: version})
 }
 
 // Memory is what a cell that has closed knew of harm. Its clients cannot keep that if they have all restarted.

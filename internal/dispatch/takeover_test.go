@@ -110,3 +110,47 @@ func TestACutFollowsItsPlanToClientsOfAnotherService(t *testing.T) {
 		t.Errorf("the cuts are %v", cuts)
 	}
 }
+
+// cutRig has a cut on the first version of a plan, and has told of it.
+func cutRig(t *testing.T) *rig {
+	r := newRig(t)
+	saved, _ := proto.Marshal(&pb.SavedCell{Name: r.cfg.Name, Scope: &pb.SavedScope{Cuts: []*pb.SavedCut{
+		{Plan: "deep", Endpoint: "home", Limit: 1, Harmful: 4, Whole: 8, Strikes: 2, RestS: 20},
+	}}})
+	r.FromClient(r.time, r.client, &pb.FromClient{Report: &pb.ClientReport{Saved: saved}})
+	r.cutsWith("@1")
+	return r
+}
+
+// cutsWith reports one attempt of a version, and returns the cuts that follow.
+func (r *rig) cutsWith(version string) []*pb.CutStatus {
+	home := &pb.EndpointReport{Name: "home", Plans: []*pb.PlanCount{{Plan: "deep", Attempts: 1, Version: version}}}
+	r.FromClient(r.time, r.client, &pb.FromClient{Report: &pb.ClientReport{ClientSeconds: 1, Requests: 1, Endpoints: []*pb.EndpointReport{home}}})
+	r.wait(time.Second)
+	return r.client.harm.terms.GetCuts()
+}
+
+func TestANewDispatcherWithNewClientsGetsItsCutsFromTheLeader(t *testing.T) {
+	kept := cutRig(t).cutsWith("@1")
+	for _, sameCell := range []bool{true, false} {
+		r, client := newRig(t), meter.NewClient(1)
+		if !sameCell {
+			r.cfg.Name = "another"
+		}
+		client.Observe(&choose.Input{Endpoint: "home"}, choose.Decision{Terms: choose.Compile(&pb.Terms{CellCuts: kept})}, 30*ms, choose.LowValue, 0)
+		r.FromClient(r.time, r.client, client.ForDispatcher(r.time))
+		if cuts := r.cutsWith("@1"); (len(cuts) == 1) != sameCell || sameCell && cuts[0].Lasting.GetStrikes() != 2 {
+			t.Errorf("the same cell: %v; its cuts: %v", sameCell, cuts)
+		}
+	}
+}
+
+func TestARollbackBringsBackACellsCuts(t *testing.T) {
+	r := cutRig(t)
+	if cuts := r.cutsWith("@2"); len(cuts) != 0 {
+		t.Errorf("a new version has the cuts %v", cuts)
+	}
+	if cuts := r.cutsWith("@1"); len(cuts) != 1 {
+		t.Errorf("the first version now has the cuts %v", cuts)
+	}
+}

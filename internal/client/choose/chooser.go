@@ -34,6 +34,8 @@ type view struct {
 	ceilings *ceilings
 	tails    ownTails
 	cuts     cuts // the leader's
+	// noCell stands in for a dispatcher's terms. It has the cuts of all cells, since the client may be in any.
+	noCell cellView
 	// The lease's clock read unixMs at unixAt.
 	unixMs int64
 	unixAt mono.Time
@@ -79,7 +81,7 @@ func (c *Chooser) Renew(now mono.Time, terms *Compiled, expires mono.Time) {
 		v.lease.Set(start, 1, leaseRamp)
 	}
 	v.ceilings, v.tails = old.ceilings.renew(now, terms), old.tails.renew(terms)
-	v.cuts = old.cuts.renew(terms.terms.Cuts)
+	v.cuts, v.noCell.cuts = old.cuts.renew(terms.terms.Cuts), old.noCell.cuts.renew(terms.terms.CellCuts)
 	c.publish(now, old, &v)
 }
 

@@ -83,13 +83,11 @@ func (v *cellView) cutoff(endpoint string) *pb.CellCutoff {
 	return nil
 }
 
-var noCell cellView
-
 func (c *Chooser) cellAt(now mono.Time) *cellView {
 	if v := c.cell.Load(); v != nil && now < v.expires {
 		return v
 	}
-	return &noCell
+	return &c.view.Load().noCell
 }
 
 // cutsOf visits the cuts of a plan on an endpoint.

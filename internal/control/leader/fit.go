@@ -23,8 +23,8 @@ func fit(t *ebbv1.Terms) (fitted *ebbv1.Terms, leftOut int) {
 }
 
 // fitSave keeps a state storable, since new gates and freed slices of caps wait for that. First go shards and features' weights: a successor
-// has both again within seconds. Then go named services' terms, and their whole states, which costs those a cold
-// start. Then go the last withdrawals, which it has to learn from the ledger again.
+// has both again within seconds. Then go named services' terms, the cuts that are kept for cells and rollbacks, and named services' whole states,
+// which costs those a cold start. Then go the last withdrawals, which it has to learn from the ledger again.
 func fitSave(s *ebbv1.PolicyState) {
 	over := proto.Size(s) - MaxSave
 	shrink := func(state *ebbv1.PolicyState, to func() *ebbv1.Terms) {
@@ -39,11 +39,19 @@ func fitSave(s *ebbv1.PolicyState) {
 			over -= before - proto.Size(state.Terms)
 		}
 	}
-	for _, each := range append([]*ebbv1.SavedService{{State: s}}, s.Services...) {
+	all := append([]*ebbv1.SavedService{{State: s}}, s.Services...)
+	for _, each := range all {
 		shrink(each.State, func() *ebbv1.Terms { fitted, _ := dropShards(each.State.Terms, over); return fitted })
 	}
 	for _, each := range s.Services {
 		shrink(each.State, func() *ebbv1.Terms { return &ebbv1.Terms{} })
+	}
+	for _, each := range all {
+		for _, p := range slices.Backward(each.State.GetPlans()) {
+			if over > 0 {
+				over, p.CellCuts, p.Cuts = over-proto.Size(&ebbv1.SavedPlan{CellCuts: p.CellCuts, Cuts: p.Cuts}), nil, nil
+			}
+		}
 	}
 	for over > 0 && len(s.Services) > 0 {
 		last := len(s.Services) - 1

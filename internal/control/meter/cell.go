@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/base/stripe"
 	"github.com/lanternfeed/ebb/internal/client/choose"
@@ -28,9 +30,15 @@ type cellMeter struct {
 	earned  atomic.Int32 // a lost update does no harm
 	// saved is the latest terms that had a dispatcher's state. asked is the latest that wanted it, and answered the latest that got it.
 	saved, asked, answered atomic.Pointer[pb.CellTerms]
+	// kept has the leader's memory of the cells' cuts, if the next report should pass that on.
+	kept atomic.Pointer[pb.Terms]
 }
 
-func (m *cellMeter) note(terms *pb.CellTerms) {
+func (m *cellMeter) note(d *choose.Decision) {
+	terms := d.Cell
+	if (terms == nil || terms.WantsSaved) && m.saved.Load() == nil && d.Terms != nil && len(d.Terms.Terms().CellCuts) > 0 {
+		m.kept.Store(d.Terms.Terms())
+	}
 	if len(terms.GetSaved()) > 0 && m.saved.Load() != terms {
 		m.saved.Store(terms)
 	} else if terms.GetWantsSaved() && m.asked.Load() != terms {
@@ -47,7 +55,7 @@ func (c *Client) countBaseline(t *clientTally, in *choose.Input, d *choose.Decis
 	if t.cell = d.Cell; slices.Contains(d.Cell.GetTroubled(), endpoint) {
 		e.inTrouble = true
 	}
-	c.cell.note(d.Cell)
+	c.cell.note(d)
 	if earned := c.cell.earned.Load(); earned < mostEarned && (d.Plan != nil || failed || slices.ContainsFunc(d.Cell.GetCuts(), isProbe)) {
 		c.cell.earned.Store(earned + 1)
 	}
@@ -74,6 +82,7 @@ func (c *Client) ForDispatcher(now mono.Time) *pb.FromClient {
 	if asked := c.cell.asked.Load(); c.cell.answered.Swap(asked) != asked {
 		r.Saved = c.cell.saved.Load().GetSaved()
 	}
+	r.Cuts = c.cell.kept.Swap(nil).GetCellCuts()
 	return &pb.FromClient{Report: r}
 }
 
@@ -89,7 +98,8 @@ type cutTable struct {
 
 func (t *cutTable) merge(cuts []*pb.CutStatus) {
 	for _, c := range cuts {
-		if max(len(c.Cell), len(c.Endpoint), len(c.Plan), len(c.State)) <= MaxName && len(c.Evidence) <= maxEvidence && amount(c.NextTryS) == c.NextTryS {
+		if max(len(c.Cell), len(c.Endpoint), len(c.Plan), len(c.State)) <= MaxName && len(c.Version)+proto.Size(c.Lasting) <= maxEvidence &&
+			len(c.Evidence) <= maxEvidence && amount(c.NextTryS) == c.NextTryS {
 			*findOrAdd(&t.table, [3]string{c.Cell, c.Endpoint, c.Plan}, maxCuts) = c
 		}
 	}

@@ -26,7 +26,10 @@ type account struct {
 	imported  []*pb.PlanCost
 	allowance governor.Allowance
 	// tested is how many attempts a second ran when the front ends were tested.
-	tested float64
+	tested  float64
+	inCells keptCuts
+	// shelved has the leader's cuts while the version is not configured.
+	shelved []*pb.SavedCut
 }
 
 func (a *account) is(name, version string) bool {
@@ -49,6 +52,7 @@ func restoreAccounts(saved []*pb.SavedPlan) (all accounts) {
 			name: s.Name, version: s.Version, total: spending{s.CpuSeconds, s.DeliveredSeconds}, money: s.Cost, poolCosts: restorePoolCosts(s.PoolCosts),
 			replies: s.GetEnhancedReplies(), uncounted: s.EnhancedReplies == nil && s.DeliveredSeconds > 0,
 			imported: s.Imported, allowance: restoreAllowance(s), tested: s.TestedRuns,
+			inCells: keptCuts(nil).with(s.CellCuts), shelved: s.Cuts,
 		})
 	}
 	return all
@@ -60,7 +64,7 @@ func (all accounts) save() (saved []*pb.SavedPlan) {
 		saved = append(saved, &pb.SavedPlan{
 			Name: a.name, Version: a.version, CpuSeconds: a.total.used, DeliveredSeconds: a.total.delivered, Cost: a.money, PoolCosts: a.savePoolCosts(),
 			EnhancedReplies: a.enhancedReplies(), Imported: a.imported, HarmlessAttempts: &attempts, HarmlessRuns: &runs, TestedRuns: a.tested,
-			Retreat: a.allowance.Retreat(),
+			Retreat: a.allowance.Retreat(), CellCuts: a.inCells.save(), Cuts: a.shelved,
 		})
 	}
 	return saved

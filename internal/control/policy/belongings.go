@@ -134,6 +134,9 @@ func (b *Brain) Adopt(now mono.Time, more *pb.Belongings) {
 func (b *Brain) Merge(now mono.Time, more *pb.Belongings) {
 	for _, other := range restoreAccounts(more.Plans) {
 		if own := b.accounts.find(other.name, other.version); own != nil {
+			if own.inCells = own.inCells.with(other.inCells.save()); own.shelved == nil {
+				own.shelved = other.shelved
+			}
 			if own.poolCosts == nil { // All its cost is then the other's, and follows a change of price as it did there.
 				own.poolCosts = other.poolCosts
 			}
@@ -142,6 +145,7 @@ func (b *Brain) Merge(now mono.Time, more *pb.Belongings) {
 			}
 		}
 	}
+	b.unshelveCuts()
 	b.restrain(now, more)
 	b.traffic.features.Adopt(now, more.Features)
 	b.stale = true

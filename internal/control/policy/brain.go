@@ -158,7 +158,7 @@ func (b *Brain) SetConfig(now mono.Time, cfg *config.Config) {
 	b.plans = reconfigure(b.plans, cfg.Plans, (*plan).adopt, newPlan)
 	for _, p := range before {
 		if !slices.Contains(b.plans, p) {
-			b.scope.Forget(p.Name)
+			b.shelveCuts(p)
 		}
 	}
 	for _, p := range b.plans {
@@ -166,6 +166,7 @@ func (b *Brain) SetConfig(now mono.Time, cfg *config.Config) {
 		p.Name = p.name
 		p.reprice(cfg.Pools)
 	}
+	b.unshelveCuts()
 	b.Gates(now, b.gates)
 	b.command(now, true)
 }
@@ -305,7 +306,7 @@ func (b *Brain) publish(now mono.Time) {
 	}
 	old := b.out.Terms
 	if terms != old {
-		b.out.Restrained = b.out.Restrained || beginsRest(terms.Cuts, old.GetCuts())
+		b.out.Restrained = b.out.Restrained || beginsRest(terms.Cuts, old.GetCuts()) || beginsRest(terms.CellCuts, old.GetCellCuts())
 		terms.Serial = old.GetSerial() + 1
 		b.out.Terms, b.out.Cut = terms, b.urgent || b.held.farAbove(terms.Endpoints)
 		b.held.add(terms.Endpoints, b.out.Cut)

@@ -19,6 +19,7 @@ func (b *Brain) govern(elapsed time.Duration, r *pb.ClientReport) {
 	}
 	for _, p := range b.plans {
 		p.noteOlderClients(elapsed, r)
+		p.hearCellCuts(elapsed, r)
 	}
 	b.fillForOlderClients(r)
 	covered := time.Duration(ratio(r.GetClientSeconds(), b.traffic.clients) * float64(time.Second))
@@ -56,7 +57,7 @@ func (b *Brain) fleetCuts() []*pb.CutStatus {
 func beginsRest(cuts, before []*pb.CutStatus) bool {
 	return slices.ContainsFunc(cuts, func(c *pb.CutStatus) bool {
 		return c.NextTryS > 0 && !slices.ContainsFunc(before, func(was *pb.CutStatus) bool {
-			return was.NextTryS > 0 && was.Plan == c.Plan && was.Endpoint == c.Endpoint
+			return was.NextTryS > 0 && was.Cell == c.Cell && was.Plan == c.Plan && was.Endpoint == c.Endpoint
 		})
 	})
 }

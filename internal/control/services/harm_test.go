@@ -6,13 +6,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/base/knownbug"
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/client/choose"
 	"github.com/lanternfeed/ebb/internal/control/cells"
 	"github.com/lanternfeed/ebb/internal/control/governor"
-	"github.com/lanternfeed/ebb/internal/control/policy"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -165,22 +163,6 @@ func TestACutIsInASaveAsSoonAsItIsInTheTerms(t *testing.T) {
 	if rests == 0 {
 		t.Error("the plan never rested")
 	}
-}
-
-func TestAnImportDropsTheCutsThatCellsHaveMade(t *testing.T) {
-	w := newWorld(t, twoServices)
-	w.all.SetClock(w.now, 1)
-	cut := &pb.CutStatus{Plan: "a", Endpoint: "home", State: "resting", NextTryS: 20, Local: true}
-	w.all.owner("a").Report(w.now, &pb.Report{Clients: &pb.ClientReport{ClientSeconds: 1, Requests: 1, Cuts: []*pb.CutStatus{cut}}})
-	w.run(time.Second)
-	if s, _, _ := w.all.Status(w.now, ""); len(s.Cuts) != 1 {
-		t.Fatalf("the source lists %v", s.Cuts)
-	}
-	saved := w.all.save()
-	w.all = New(w.now, w.settings, nil, 2)
-	w.all.Inherit(w.now, &pb.InheritRequest{Costs: policy.Costs(saved, 1), Belongings: Bequeath(saved)}, 2)
-	s, _, _ := w.all.Status(w.now, "")
-	knownbug.Shows(t, len(s.Cuts) == 0, "only a cell's relay and clients hold its cuts")
 }
 
 func TestARelapseAfterAFailoverDoublesTheRest(t *testing.T) {

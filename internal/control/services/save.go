@@ -44,6 +44,9 @@ func Bequeath(saved *pb.PolicyState) (all []*pb.Belongings) {
 			held.Withdrawals, all = nil, append(all, held)
 		}
 	}
+	if across := saved.GetCutsAcross(); len(across) > 0 {
+		all = append(all, &pb.Belongings{CutsAcross: across})
+	}
 	return all
 }
 
@@ -56,6 +59,7 @@ func (a *All) Inherit(now mono.Time, from *pb.InheritRequest, own uint64) *pb.Po
 		for s, part := range policy.Divide(held, a.owner) {
 			s.Merge(now, part)
 		}
+		a.restoreAcross(held.CutsAcross)
 	}
 	return a.save()
 }
