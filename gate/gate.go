@@ -18,6 +18,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -180,18 +181,25 @@ func (g *Gate) running() bool {
 	return len(g.jobs) > 0 || len(g.strays.Plans()) > 0
 }
 
-// runs is running for one plan's handlers.
-func (g *Gate) runs(plan string) bool {
+// runs is running for the handlers of one plan, or of one zone's requests.
+func (g *Gate) runs(in lease.Scope) bool {
 	if g.runsAnyPlan() {
 		return true
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	plans := g.strays.Plans()
+	work := g.strays.Marks()
 	for _, j := range g.jobs {
-		plans = append(plans, j.Plan)
+		work = append(work, extra.Mark{Plan: j.Plan, Zone: j.Zone, FinishBy: mono.Time(j.FinishBy)})
 	}
-	return spelling.Among(plans, plan)
+	now := mono.Now()
+	return slices.ContainsFunc(work, func(m extra.Mark) bool {
+		if in.Zone == "" {
+			return spelling.Same(m.Plan, in.Plan)
+		}
+		// Clients and relays of 0.4 name no zone. Their work never ceases, so only what is overdue counts.
+		return spelling.Same(m.Zone, in.Zone) || m.Zone == "" && now > m.FinishBy
+	})
 }
 
 func (g *Gate) runsAnyPlan() bool { return g.cfg.RunningAnyPlan != nil && g.cfg.RunningAnyPlan() }

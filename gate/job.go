@@ -78,7 +78,7 @@ func (j *job) runLocked() {
 	if j.cancel != nil {
 		return
 	}
-	ctx := extra.With(context.Background(), extra.Mark{Plan: j.Plan, Priority: j.Priority, Units: j.Units, FinishBy: mono.Time(j.FinishBy), Work: j, Strays: &j.g.strays, Tether: &j.tether, Served: &j.served})
+	ctx := extra.With(context.Background(), extra.Mark{Plan: j.Plan, Zone: j.Zone, Priority: j.Priority, Units: j.Units, FinishBy: mono.Time(j.FinishBy), Work: j, Strays: &j.g.strays, Tether: &j.tether, Served: &j.served})
 	j.served.Follow(j.VersionSeed, j.Versions)
 	ctx, j.cancel = context.WithCancelCause(context.WithValue(ctx, jobKey{}, j))
 	j.tether.Escapes, j.tether.Cut = &j.g.escapes, j.cancel

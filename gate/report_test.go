@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternfeed/ebb/internal/base/served"
+	"github.com/lanternfeed/ebb/internal/control/lease"
 	"github.com/lanternfeed/ebb/internal/wire/link"
 	"github.com/lanternfeed/ebb/internal/wire/peerwire"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -89,8 +90,8 @@ func TestWorkOfAnUnknownPlanHoldsUpEveryStopAndAWarmUpOnlyTheWhole(t *testing.T)
 		if err != nil {
 			t.Fatal(err)
 		}
-		if want := cfg.RunningAnyPlan != nil; !g.running() || g.runs("heavy") != want {
-			t.Errorf("a stop waits: %v, and a plan's: %v, want %v", g.running(), g.runs("heavy"), want)
+		if want := cfg.RunningAnyPlan != nil; !g.running() || g.runs(lease.Scope{Plan: "heavy"}) != want {
+			t.Errorf("a stop waits: %v, and a plan's: %v, want %v", g.running(), g.runs(lease.Scope{Plan: "heavy"}), want)
 		}
 		_ = g.Close()
 	}

@@ -78,9 +78,6 @@ func (c *stopCmd) Run(ctx context.Context, out *console) error {
 			} else if result.Confirmed {
 				fmt.Fprintf(w, "Confirmed at every gate (%d) after %v.\n", result.Gates, took.Round(time.Millisecond))
 			}
-			if result.Confirmed && c.Zone != nil {
-				fmt.Fprintln(w, "Those are the zone's own gates. Its clients start nothing elsewhere, but a handler that ignores cancellation may still run for them in another zone.")
-			}
 		})
 	})
 }

@@ -52,7 +52,9 @@ func (r *race[T]) pursueLocked() {
 		return
 	}
 	notePlanned(r.ctx)
-	a := r.client.newAttempt(r.ctx, place.OrderFor(d, &r.in, r.start), d.Book != nil, func(a *attempt) { r.follow(a, true) })
+	order := place.OrderFor(d, &r.in, r.start)
+	order.Zone = r.client.route.core.Zone
+	a := r.client.newAttempt(r.ctx, order, d.Book != nil, func(a *attempt) { r.follow(a, true) })
 	r.announceLocked(a)
 	if r.attempt = a; d.Plan == nil {
 		return

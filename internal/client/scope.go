@@ -39,7 +39,7 @@ func scopeOf(ctx context.Context) *scope {
 // run calls f in the scope.
 func (s *scope) run(ctx context.Context, f func(context.Context) error) error {
 	o := &s.attempt.place.Order
-	ctx = extra.With(ctx, extra.Mark{Plan: o.Plan.Name, Priority: o.Priority(), Units: o.Size * s.share, FinishBy: o.Cutoff, Work: s, Shared: s.attempt.shared, Tether: &s.attempt.tether, Served: s.attempt.served()})
+	ctx = extra.With(ctx, extra.Mark{Plan: o.Plan.Name, Zone: o.Zone, Priority: o.Priority(), Units: o.Size * s.share, FinishBy: o.Cutoff, Work: s, Shared: s.attempt.shared, Tether: &s.attempt.tether, Served: s.attempt.served()})
 	return s.guard(func() error {
 		if err := f(ctx); err != nil {
 			return err

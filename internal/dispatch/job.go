@@ -33,7 +33,7 @@ func (c *Cell) bind(p *part, h *Host) {
 		rank = c.now.Add(maxWindow)
 	}
 	m := &pb.Job{
-		Id: j.id, Pool: h.Pool, Shard: h.Shard, Plan: o.Plan, Stage: described.Name, Draws: draws,
+		Id: j.id, Pool: h.Pool, Shard: h.Shard, Plan: o.Plan, Zone: o.Zone, Stage: described.Name, Draws: draws,
 		Priority: o.priority, Units: o.Size * p.Share, CostNs: int64(p.cost), Begun: o.begun,
 		Sent: int64(h.clock.Least(c.now)), FinishBy: int64(h.clock.Least(p.finishBy)), Rank: int64(h.clock.Least(rank)),
 		Call: p.request.call, Carries: p.request.carries, Replies: p.request.replies, Sole: len(h.site.hosts) == 1 && p.leg().booking != nil,

@@ -40,7 +40,7 @@ func (e *Escapes) charge(plan string) {
 
 // Strays is the calls in progress that may outlive their jobs. The zero value is ready.
 type Strays struct {
-	calls sync.Map // each one's plan
+	calls sync.Map // each one's plan, by its *Mark
 }
 
 // Stray counts such a call of the marked work, if that is a gate's job.
@@ -58,6 +58,14 @@ func (s *Strays) Plans() (plans []string) {
 		plans = append(plans, plan.(string))
 	}
 	return plans
+}
+
+// Marks has the mark of each.
+func (s *Strays) Marks() (marks []Mark) {
+	for m := range s.calls.Range {
+		marks = append(marks, *m.(*Mark))
+	}
+	return marks
 }
 
 // Tether ties one plan or job to the work that it detaches.

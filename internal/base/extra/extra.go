@@ -13,6 +13,8 @@ import (
 // Mark is what the next tier needs to know about the work.
 type Mark struct {
 	Plan string
+	// Zone is that of the front end that has the request.
+	Zone string
 	// Priority is the plan's value per millisecond of CPU.
 	Priority float64
 	// Units is the request's size, times the share of it that this work is.

@@ -20,6 +20,8 @@ type Order struct {
 	Stake choose.Stake
 	Size  float64
 	Shard string
+	// Zone is that of the front end that has the request.
+	Zone string
 	// Shards is set only if a stage fans out.
 	Shards []string
 	// Cutoff is also no later than the end of the client's lease.
@@ -101,7 +103,7 @@ func (a *Attempt) Open(now mono.Time) *pb.FromClient {
 	}
 	a.opened = true
 	m.Order = &pb.Order{
-		Plan: a.Plan.Name, Stages: make([]*pb.OrderStage, len(a.Plan.Stages)), Value: a.Value, Size: a.Size, Shards: a.Shards,
+		Plan: a.Plan.Name, Stages: make([]*pb.OrderStage, len(a.Plan.Stages)), Value: a.Value, Size: a.Size, Shards: a.Shards, Zone: a.Zone,
 		Charge: a.Stake.Charge, Second: a.Stake.Second, SecondCostNs: int64(a.Stake.SecondCost),
 		Sent: int64(a.Line.clock.Least(now)), Cutoff: int64(a.Line.clock.Least(a.Cutoff)), Begun: a.Begun, AskOnly: a.AskOnly,
 	}

@@ -43,7 +43,7 @@ func (h Hop) Order(mark extra.Mark, stages []choose.Stage) Order {
 	}
 	hop.Name = cmp.Or(hop.Name, h.Pool)
 	return Order{
-		Plan: &choose.Plan{Name: mark.Plan, Stages: []choose.Stage{hop}}, Size: size, Shard: h.Shard,
+		Plan: &choose.Plan{Name: mark.Plan, Stages: []choose.Stage{hop}}, Size: size, Shard: h.Shard, Zone: mark.Zone,
 		Value: mark.Priority * h.Cost.Seconds() * 1e3, Cutoff: mark.FinishBy, Begun: true, Served: mark.Served,
 	}
 }

@@ -54,5 +54,5 @@ func (r *Relay) allowGates(now mono.Time, grant *ebbv1.RelayGrant, anew, rollCal
 
 // needsLeader reports whether a claim tells of a handler that outlasts a stop, or asks for a slice of a cap.
 func needsLeader(c *ebbv1.GateClaim) bool {
-	return c.GetRunning() || len(c.GetRunningPlans())+len(c.GetWants()) > 0
+	return c.GetRunning() || len(c.GetRunningPlans())+len(c.GetRunningZones())+len(c.GetWants()) > 0
 }

@@ -84,7 +84,8 @@ func writeSlices(a *ebbv1.GateAllowance, granted lease.Allowance) {
 func claimOf(c *ebbv1.GateClaim, caps draws) lease.Claim {
 	read := func(stated draws) draws { return only(caps, stated) }
 	return lease.Claim{
-		Holder: c.GetGate(), Applied: lease.Version{Epoch: c.GetAppliedEpoch(), Serial: c.GetAppliedSerial()}, Running: c.GetRunning(), RunningPlans: c.GetRunningPlans(),
+		Holder: c.GetGate(), Applied: lease.Version{Epoch: c.GetAppliedEpoch(), Serial: c.GetAppliedSerial()}, Running: c.GetRunning(),
+		RunningPlans: c.GetRunningPlans(), RunningZones: c.GetRunningZones(),
 		Held: read(c.GetHeld()), LongestPlan: min(max(time.Duration(c.GetLongestPlanNs()), 0), time.Minute),
 		Wants: read(c.GetWants()), Draws: read(c.GetDraws()), CommonDraws: read(c.GetCommonDraws()), Configured: caps,
 	}

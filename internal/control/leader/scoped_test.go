@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/base/knownbug"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -33,14 +32,18 @@ func TestAPlansStopCountsGatesThatCannotSayWhatTheyRunAsUnheard(t *testing.T) {
 
 func TestAZonesStopHearsFromTheGatesThatServeItsClientsElsewhere(t *testing.T) {
 	t.Parallel()
-	settled(t, 1, true, func(f *fleet, _ func(string, ...any)) {
-		lender := f.addPeer(&ebbv1.GateRecord{Id: 99, Addr: "a:1", Pool: "ranker", Cores: 1, Zone: "a"})
+	settled(t, 1, true, func(f *fleet, fail func(string, ...any)) {
+		old := len(f.gates()) // The fleet's own name no running zones, as with 0.4.
+		f.addPeer(&ebbv1.GateRecord{Id: 98, Addr: "b:1", Pool: "ranker", Cores: 1, Zone: "b", NamesRunningZones: true})
+		lender := f.addPeer(&ebbv1.GateRecord{Id: 99, Addr: "a:1", Pool: "ranker", Cores: 1, Zone: "a", NamesRunningZones: true})
 		f.run(3*time.Second, nil)
 		lender.frozen = forever
 		f.settings.Scoped = []*ebbv1.LoggedChange{{Number: 7, Kind: ebbv1.ChangeKind_CHANGE_KIND_SCOPED_STOP, Zone: "c"}}
 		f.leader.Set(f.settings)
 		f.run(7*time.Second, nil)
 		c := f.leader.Confirmation(f.clock(&f.leader.process), &ebbv1.ConfirmRequest{Zone: "c"})
-		knownbug.Shows(t, c.GetConfirmed() && c.GetUnheard() == 0, "a frozen gate may run the work of a zone that has none")
+		if !c.GetConfirmed() || int(c.GetUnheard()) != old+1 {
+			fail("want %d gates unheard, and got %v", old+1, c)
+		}
 	})
 }

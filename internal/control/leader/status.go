@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/base/spelling"
+	"github.com/lanternfeed/ebb/internal/control/lease"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -22,33 +23,38 @@ func (l *Leader) Confirmation(now mono.Time, scope *ebbv1.ConfirmRequest) *ebbv1
 		Stopped: l.settings.Stopped, AwaitsOldLeases: !p.Complete, WorkingRelays: uint32(p.WorkingRelays),
 		Gates: uint32(p.Gates), Working: uint32(p.Working), Unheard: uint32(p.Unheard),
 	}
-	inZone := func(r *ebbv1.GateRecord) bool {
-		return r.GetZone() != "" && spelling.Same(r.GetZone(), scope.GetZone())
-	}
-	for gate := range l.roll.Overrunning(now, scope.GetPlan()) {
-		if r := l.placements[gate].record; r != nil && (scope.GetZone() == "" || inZone(r)) {
+	stop := l.settings.StopOf(scope.GetPlan(), scope.GetZone())
+	b, inTerms := l.binding[stop.GetNumber()]
+	var unheard uint32
+	for _, gate := range l.roll.Gates() {
+		r := l.placements[gate].record
+		in, canSay := askedOf(r, scope)
+		if r != nil && l.roll.Overruns(now, gate, in) {
 			c.Overrunning = append(c.Overrunning, &ebbv1.OverrunningGate{Pool: r.GetPool(), Addr: r.GetAddr()})
+		}
+		if !canSay || !l.roll.Ended(gate, b.serial, in) {
+			unheard++
 		}
 	}
 	if scoped { // No client acknowledges such a stop, so it waits until every earlier lease has ended.
-		stop := l.settings.StopOf(scope.GetPlan(), scope.GetZone())
-		b, inTerms := l.binding[stop.GetNumber()]
-		c = &ebbv1.Confirmation{Stopped: stop != nil, AwaitsOldLeases: !p.Complete || !inTerms || now < b.from, Working: uint32(len(c.Overrunning)), Overrunning: c.Overrunning}
-		for _, gate := range l.roll.Gates() {
-			r := l.placements[gate].record
-			if r != nil && scope.GetZone() != "" && !inZone(r) { // One with no record may be in any zone.
-				continue
-			}
-			c.Gates++
-			if !l.roll.Ended(gate, b.serial, scope.GetPlan()) || scope.GetPlan() != "" && !r.GetNamesRunningPlans() {
-				c.Unheard++
-			}
-		}
+		c.Stopped, c.AwaitsOldLeases = stop != nil, !p.Complete || !inTerms || now < b.from
+		c.Working, c.WorkingRelays, c.Unheard = uint32(len(c.Overrunning)), 0, unheard
 	}
 	c.Confirmed = c.Stopped && c.Working+c.WorkingRelays == 0 && !c.AwaitsOldLeases
 	slices.SortFunc(c.Overrunning, func(a, b *ebbv1.OverrunningGate) int { return cmp.Compare(a.GetAddr(), b.GetAddr()) })
 	c.Overrunning = c.Overrunning[:min(len(c.Overrunning), mostNamed)]
 	return c
+}
+
+// askedOf returns the work that a stop ends at one gate, whose record may be nil, and whether the gate can tell that from the rest.
+func askedOf(r *ebbv1.GateRecord, stop *ebbv1.ConfirmRequest) (in lease.Scope, canSay bool) {
+	switch {
+	case stop.GetPlan() != "":
+		return lease.Scope{Plan: stop.GetPlan()}, r.GetNamesRunningPlans()
+	case stop.GetZone() != "" && !spelling.Same(r.GetZone(), stop.GetZone()):
+		return lease.Scope{Zone: stop.GetZone()}, r.GetNamesRunningZones()
+	}
+	return lease.Scope{}, true
 }
 
 // A binding says that a change is in every grant after serial, and from when no earlier lease can be left.

@@ -59,8 +59,8 @@ type Claim struct {
 	Configured map[string]float64
 	// Running says that extra work from an earlier grant has yet to end.
 	Running bool
-	// RunningPlans are the stopped plans of which that is so.
-	RunningPlans []string
+	// RunningPlans and RunningZones are the stopped ones of which that is so.
+	RunningPlans, RunningZones []string
 }
 
 // Book is one leader's account of who may be drawing on each cap. The holders are the relays, whose dispatchers

@@ -17,6 +17,8 @@ type Grant struct {
 	Stopped bool
 	// StoppedPlans are those that the operator has stopped one by one.
 	StoppedPlans []string
+	// StoppedZones are those for whose requests no gate may work.
+	StoppedZones []string
 	// Opportunistic says that the configuration marks the gate's pool so.
 	Opportunistic bool
 	// Slices is the gate's part of each global cap, per second. It is never
@@ -24,8 +26,10 @@ type Grant struct {
 	Slices map[string]float64
 }
 
-// Stops reports whether a plan is among StoppedPlans.
-func (g *Grant) Stops(plan string) bool { return spelling.Among(g.StoppedPlans, plan) }
+// Stops reports whether a plan is stopped, or the zone of its request is.
+func (g *Grant) Stops(plan, zone string) bool {
+	return spelling.Among(g.StoppedPlans, plan) || spelling.Among(g.StoppedZones, zone)
+}
 
 // Buckets spends a gate's slices, which it has only beside servers of 0.3.
 // What it has drawn in the last second stays within the

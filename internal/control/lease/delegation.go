@@ -17,6 +17,11 @@ func Delegated(d *ebbv1.Delegation, pool, shard, zone string) *ebbv1.GateAllowan
 	if z != nil {
 		a.Share = min(a.Share, z.GetLimit())
 	}
+	for _, each := range d.GetZones() {
+		if each.GetStopped() {
+			a.StoppedZones = append(a.StoppedZones, each.GetName())
+		}
+	}
 	return a
 }
 

@@ -7,6 +7,7 @@ type Allowance struct {
 	Share         float64
 	Stopped       bool
 	StoppedPlans  []string
+	StoppedZones  []string
 	Opportunistic bool
 	Slices        map[string]float64
 	// Brief is the part of each of a relay's slices that lasts only BriefFor.
@@ -46,7 +47,7 @@ func (h *Holding) Accept(now mono.Time, o Offer, a Allowance) bool {
 			slices[name] = min(rate, held[name])
 		}
 	}
-	h.grant = Grant{Expires: h.Expires(), Share: a.Share, Stopped: a.Stopped, StoppedPlans: a.StoppedPlans, Opportunistic: a.Opportunistic, Slices: slices}
+	h.grant = Grant{Expires: h.Expires(), Share: a.Share, Stopped: a.Stopped, StoppedPlans: a.StoppedPlans, StoppedZones: a.StoppedZones, Opportunistic: a.Opportunistic, Slices: slices}
 	h.brief, h.briefEnds = a.Brief, h.sent[o.Request%remembered].Add(BriefFor)
 	return true
 }

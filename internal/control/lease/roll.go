@@ -3,7 +3,6 @@ package lease
 import (
 	"cmp"
 	"hash/fnv"
-	"iter"
 	"slices"
 	"time"
 
@@ -53,9 +52,9 @@ type member struct {
 	license   license
 	leaseEnds mono.Time
 	// From its last claim: the serial that it has applied, whether it has never had a lease, and Claim.Running.
-	applied        uint64
-	fresh, running bool
-	runningPlans   []string
+	applied                    uint64
+	fresh, running             bool
+	runningPlans, runningZones []string
 }
 
 // NewRoll opens the roll of a leader elected at or before now.
@@ -83,7 +82,7 @@ func (r *Roll) Grant(now mono.Time, serial uint64, expires mono.Time, c Claim, w
 	m, ours := r.member(c.Holder), c.Applied.precedes(Version{r.epoch, serial})
 	// A relay repeats a gate's last claim for a while after the gate has left it.
 	if m.applied == 0 || ours && c.Applied.Serial >= m.applied {
-		m.runningPlans = c.RunningPlans
+		m.runningPlans, m.runningZones = c.RunningPlans, c.RunningZones
 		if m.relay, m.heard, m.fresh, m.running = c.Relay, now, c.Applied == (Version{}), c.Running; ours {
 			m.applied = c.Applied.Serial
 		}
@@ -104,20 +103,23 @@ func (r *Roll) Call(serial uint64) { r.called = max(r.called, serial+1) }
 // Called rises whenever a Call asks for more.
 func (r *Roll) Called() uint64 { return r.called }
 
-// Ended reports whether a gate has applied a grant after serial, and said that a stopped plan's work has ended, or with "" all.
-func (r *Roll) Ended(gate, serial uint64, plan string) bool {
+// Scope is the work of one plan, or that for one zone's requests. The zero value is all extra work.
+type Scope struct{ Plan, Zone string }
+
+// Ended reports whether a gate has applied a grant after serial, and said that its work in a stopped scope has ended.
+func (r *Roll) Ended(gate, serial uint64, in Scope) bool {
 	m := r.members[gate]
-	return m.applied > serial && !m.runs(plan)
+	return m.applied > serial && !m.runs(in)
 }
 
-func (m *member) runs(plan string) bool {
-	return plan == "" && m.running || spelling.Among(m.runningPlans, plan)
+func (m *member) runs(in Scope) bool {
+	return in == Scope{} && m.running || spelling.Among(m.runningPlans, in.Plan) || spelling.Among(m.runningZones, in.Zone)
 }
 
 // Delegate leaves a gate that has just claimed to its relay, unless more must be heard from it. It reports whether it did.
 func (r *Roll) Delegate(gate uint64, stopped bool) bool {
 	m := r.members[gate]
-	if !m.listed || m.applied < r.called || m.running || len(m.runningPlans) > 0 || stopped && m.applied <= max(m.license.serial, r.delegates.serial) {
+	if !m.listed || m.applied < r.called || m.running || len(m.runningPlans)+len(m.runningZones) > 0 || stopped && m.applied <= max(m.license.serial, r.delegates.serial) {
 		return false
 	}
 	m.delegated = true
@@ -236,15 +238,10 @@ func (r *Roll) Gates() []uint64 {
 	return r.gates
 }
 
-// Overrunning yields the gates which say that extra work from an earlier grant has yet to end: a stopped plan's, or with "" any at all.
-func (r *Roll) Overrunning(now mono.Time, plan string) iter.Seq[uint64] {
-	return func(yield func(uint64) bool) {
-		for id, m := range r.members {
-			if m.runs(plan) && now < m.leaseEnds && !m.relay && !yield(id) {
-				return
-			}
-		}
-	}
+// Overruns reports whether a gate that is still heard says that its work in a stopped scope has yet to end.
+func (r *Roll) Overruns(now mono.Time, gate uint64, in Scope) bool {
+	m := r.members[gate]
+	return m.runs(in) && now < m.leaseEnds
 }
 
 // Progress is how far the gates are from doing no extra work.

@@ -37,7 +37,7 @@ func (v Version) Proto() *ebbv1.GrantVersion {
 // AllowanceFrom reads an allowance off the wire.
 func AllowanceFrom(a *ebbv1.GateAllowance) Allowance {
 	return Allowance{
-		Share: a.GetShare(), Stopped: a.GetStopped(), StoppedPlans: a.GetStoppedPlans(), Opportunistic: a.GetOpportunistic(),
+		Share: a.GetShare(), Stopped: a.GetStopped(), StoppedPlans: a.GetStoppedPlans(), StoppedZones: a.GetStoppedZones(), Opportunistic: a.GetOpportunistic(),
 		Slices: a.GetSlices(), Brief: a.GetBrief(), ExtendOnly: a.GetExtendOnly(), Horizon: VersionFrom(a.GetHorizon()),
 	}
 }

@@ -39,8 +39,8 @@ type GateConfig struct {
 	// Running reports whether any handler of extra work has yet to return, cancelled or not.
 	// A stop is not confirmed while one has. It is called like Report, and may be nil.
 	Running func() bool
-	// Runs is the same for one plan.
-	Runs   func(plan string) bool
+	// Runs is the same for one plan, or for one zone's requests.
+	Runs   func(lease.Scope) bool
 	Logger *slog.Logger
 }
 
@@ -115,7 +115,7 @@ func (g *GateSession) attach(conn *link.Conn) error {
 	g.conn = conn
 	g.setBeatingLocked(g.lease.Grant().Opportunistic)
 	hello := renew.GateHello(&ebbv1.GateRecord{
-		Id: g.id, Session: g.sessions, Addr: g.cfg.Addr, NamesRunningPlans: g.cfg.Runs != nil,
+		Id: g.id, Session: g.sessions, Addr: g.cfg.Addr, NamesRunningPlans: g.cfg.Runs != nil, NamesRunningZones: g.cfg.Runs != nil,
 		Pool: g.cfg.Pool, Shard: g.cfg.Shard, Cell: g.cfg.Cell, Zone: g.cfg.Zone, Cores: uint32(max(g.cfg.Cores, 1)),
 	}, g.notice)
 	hello.Cluster = g.cfg.Transport.Cluster
@@ -144,8 +144,13 @@ func (g *GateSession) renewalWith(now mono.Time, reporting bool) *ebbv1.Renewal 
 	r := g.lease.Renewal(now)
 	r.GateReport = report
 	for _, plan := range g.lease.Grant().StoppedPlans {
-		if g.cfg.Runs != nil && g.cfg.Runs(plan) {
+		if g.cfg.Runs != nil && g.cfg.Runs(lease.Scope{Plan: plan}) {
 			r.Claim.RunningPlans = append(r.Claim.RunningPlans, plan)
+		}
+	}
+	for _, zone := range g.lease.Grant().StoppedZones {
+		if g.cfg.Runs != nil && g.cfg.Runs(lease.Scope{Zone: zone}) {
+			r.Claim.RunningZones = append(r.Claim.RunningZones, zone)
 		}
 	}
 	if r.Claim.Running = g.overrunning(); r.Claim.Running {

@@ -127,7 +127,7 @@ func (s *Scheduler) runJobs(now mono.Time, free int) {
 		if !hasCore {
 			giveUp = giveUp.Add(-s.backlog())
 		}
-		if !licensed || s.grant.Stops(j.Plan) || now >= giveUp || !hasCore && j.started && !mayPause || hasCore && !j.started && !s.draw(now, j) {
+		if !licensed || s.grant.Stops(j.Plan, j.Zone) || now >= giveUp || !hasCore && j.started && !mayPause || hasCore && !j.started && !s.draw(now, j) {
 			s.refuse(j)
 			return s.abort(j)
 		}
