@@ -281,7 +281,7 @@ func (b *Brain) learn(now mono.Time, elapsed time.Duration) {
 	}
 	for i, p := range b.plans {
 		b.spend(p, elapsed, r, b.learnCosts(i, elapsed, r))
-		p.learnUse(elapsed, r)
+		b.chargeLimit(p, elapsed, p.learnUse(elapsed, r))
 		p.learnChances(elapsed, r.GetClients(), b.inOutage(now, p))
 	}
 }

@@ -4,11 +4,13 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/base/spelling"
 	"github.com/lanternfeed/ebb/internal/control/cells"
 	"github.com/lanternfeed/ebb/internal/control/meter"
+	"github.com/lanternfeed/ebb/internal/ops/config"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -84,23 +86,50 @@ func (b *Brain) limitedTo(p *plan) float64 {
 	if !limited {
 		return most
 	}
-	if p.Mode == pb.PlanMode_PLAN_MODE_LIVE {
-		limit /= 1 + exploreAllowance // Exploration comes on top.
-	}
 	size := b.market.MeanSize(slices.Index(b.plans, p))
-	for _, stage := range p.Stages {
-		var spareMs, costMs float64
-		for _, on := range b.pools {
-			if on.Name == stage.Pool || on.Name == stage.Or {
-				spareMs += on.cores * on.spare(&on.resource) * (1 - on.queued) * 1e3
-			}
-		}
+	for i, stage := range p.Stages {
+		var costMs float64
 		for j, other := range p.Stages {
 			if other.Pool == stage.Pool {
 				costMs += p.attemptMs(j, size)
 			}
 		}
-		most = min(most, max(limit*ratio(spareMs, costMs), 1e-9))
+		cores := limit*b.spareFor(stage) - p.use.overdraft[i]/payBackIn.Seconds()
+		if p.Mode == pb.PlanMode_PLAN_MODE_LIVE {
+			cores /= 1 + exploreAllowance // Exploration comes on top.
+		}
+		most = min(most, max(ratio(1e3*cores, costMs), 1e-9))
 	}
 	return most
+}
+
+// spareFor is the spare cores of the pools that can run a stage.
+func (b *Brain) spareFor(stage config.Stage) (cores float64) {
+	for _, on := range b.pools {
+		if on.Name == stage.Pool || on.Name == stage.Or {
+			cores += on.cores * on.spare(&on.resource) * (1 - on.queued)
+		}
+	}
+	return cores
+}
+
+// chargeLimit sets a step's CPU time of each stage against the plan's limit. Time that is left unused is not saved up.
+func (b *Brain) chargeLimit(p *plan, elapsed time.Duration, seconds [config.MaxStages]float64) {
+	limit, u := orWhole(b.limits.Plans, spelling.Key(p.Name)), &p.use
+	if limit != u.limit || limit == 1 {
+		u.limit, u.limitedFor, u.overdraft = limit, 0, [config.MaxStages]float64{}
+		return
+	}
+	if u.limitedFor += elapsed; u.limitedFor <= reportCovers { // Reports still tell of work from before the limit.
+		return
+	}
+	for i, stage := range p.Stages {
+		for j, other := range p.Stages {
+			if other.Pool == stage.Pool {
+				u.overdraft[i] += seconds[j]
+			}
+		}
+		cores := limit * b.spareFor(stage)
+		u.overdraft[i] = min(max(u.overdraft[i]-cores*elapsed.Seconds(), 0), cores*longestUseMemory.Seconds())
+	}
 }

@@ -115,6 +115,8 @@ const (
 	useAttempts = 20
 	// Nothing counts for longer than this, or one hung call would keep a limited plan from ever being measured again.
 	longestUseMemory = time.Minute
+	// Use past a limit is paid back over payBackIn, which is long enough for reports to show the effect.
+	payBackIn = 4 * time.Second
 	// A stage that has been refused or priced out, and has not run, for costTrusted sees its cost fade, with the memory costDoubt, to the
 	// declared one. It fades further while attempts are as tight as refusedTightness, where dispatchers begin to refuse.
 	costTrusted, costDoubt = 3 * time.Second, 1500 * time.Millisecond

@@ -16,10 +16,14 @@ type use struct {
 	// seconds is the CPU time of each stage, and lost that of all the work that did not finish.
 	seconds [config.MaxStages]float64
 	lost    float64
+	// overdraft is the CPU seconds past the operator's limit in each stage's pool. That limit has stood for limitedFor.
+	overdraft  [config.MaxStages]float64
+	limit      float64
+	limitedFor time.Duration
 }
 
-// learnUse takes a step's reports.
-func (p *plan) learnUse(elapsed time.Duration, r *pb.Report) {
+// learnUse takes a step's reports, and returns its CPU time of each stage.
+func (p *plan) learnUse(elapsed time.Duration, r *pb.Report) (seconds [config.MaxStages]float64) {
 	u := &p.use
 	keep := min(max(fade(elapsed, useMemory), useAttempts/u.attempts), fade(elapsed, longestUseMemory))
 	u.attempts, u.size, u.unfinished, u.lost = u.attempts*keep, u.size*keep, u.unfinished*keep, u.lost*keep
@@ -37,9 +41,11 @@ func (p *plan) learnUse(elapsed time.Duration, r *pb.Report) {
 		for _, w := range pool.Gates.GetStages() {
 			if j := p.stageOf(w); j >= 0 && w.Plan == p.Name {
 				u.seconds[j], u.lost = u.seconds[j]+w.Seconds+w.LostSeconds, u.lost+w.LostSeconds
+				seconds[j] += w.Seconds + w.LostSeconds
 			}
 		}
 	}
+	return seconds
 }
 
 // attemptMs is a stage's CPU time for each attempt, which is never taken to be under its cost.

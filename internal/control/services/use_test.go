@@ -112,3 +112,26 @@ plans:
 		})
 	}
 }
+
+func TestAPlanPaysBackWhatItUsesPastItsLimit(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, twoServices, "a")
+	w.tenants[0].rate = 100
+	w.scope(limitOf("a", "", 0.1))
+	w.run(15 * time.Second)
+	var used time.Duration
+	began := w.now
+	w.tenants[0].end = func(d choose.Decision, r *result) {
+		if d.Plan == nil {
+			return
+		}
+		if r.work = cost; w.now.Sub(began)%(15*time.Second) < 2*time.Second { // No forecast foresees these spells.
+			r.ending, r.work = choose.Late, 8*cost
+		}
+		used += r.work
+	}
+	w.run(time.Minute)
+	if share := used.Minutes() / cores; share > 0.105 || share < 0.07 {
+		t.Errorf("under a limit of 10%%, the plan used %.3f of the pool", share)
+	}
+}
