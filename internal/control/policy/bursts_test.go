@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/knownbug"
 	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/client/choose"
 )
@@ -80,10 +81,8 @@ func TestOnlyABurstThatSlowedBaselineHoldsAGrownPlanBack(t *testing.T) {
 // This test is expected to fail: journal/bugs/bug-bursts-bypass-safe-start.md. A toll admits a share, and new terms come too late.
 func TestAFirstBurstKeepsToTheAllowance(t *testing.T) {
 	t.Parallel()
-	if attempts := growing(t).burst(100); attempts > 600 {
-		t.Skipf("expected to fail: %.0f attempts in a second, where 100 were shown harmless", attempts)
-	}
-	t.Error("the limit is gone: make this an ordinary test, and change the documents")
+	attempts := growing(t).burst(100)
+	knownbug.Shows(t, attempts > 600, fmt.Sprintf("%.0f attempts in a second, where 100 were shown harmless", attempts))
 }
 
 func TestAHarmedFirstBurstIsNeitherShownNorTheReference(t *testing.T) {

@@ -1,10 +1,12 @@
 package policy
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/knownbug"
 	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/client/choose"
 )
@@ -124,10 +126,8 @@ func TestNoBaselineFailsBeforeAPlanIsHeldBack(t *testing.T) {
 	w := growing(t)
 	w.rate = 300
 	w.failingPast(150, 0.4)
-	if bad := w.badSeconds(15); bad > 0 {
-		t.Skipf("expected to fail: baselines failed in %.0f seconds", bad)
-	}
-	t.Error("the limit is gone: make this an ordinary test, and change the documents")
+	bad := w.badSeconds(15)
+	knownbug.Shows(t, bad > 0, fmt.Sprintf("baselines failed in %.0f seconds", bad))
 }
 
 func TestAHealthyBurstDoesNotLowerTheUsualFailures(t *testing.T) {

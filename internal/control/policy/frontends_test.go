@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/knownbug"
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -104,10 +105,8 @@ func TestPlansGrowWhileTheFleetSlowsByItself(t *testing.T) {
 func TestAFleetThatSlowsByItselfIsNeverCut(t *testing.T) {
 	slowtest.Sweep(t)
 	t.Parallel()
-	if attempts, cut := attemptsOnARamp(t); attempts < 660 || cut > 0 {
-		t.Skipf("expected to fail: probes take %.0f s of 100, and leave %.0f attempts a second", cut, attempts)
-	}
-	t.Error("the cost is gone: make this an ordinary test, and change the documents")
+	attempts, cut := attemptsOnARamp(t)
+	knownbug.Shows(t, attempts < 660 || cut > 0, fmt.Sprintf("probes take %.0f s of 100, and leave %.0f attempts a second", cut, attempts))
 }
 
 func TestAFleetTooQuietToJudgeHasNoQuietPeriodsAndIsNotLeftCut(t *testing.T) {

@@ -1,9 +1,11 @@
 package policy
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/knownbug"
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/client/choose"
@@ -125,10 +127,8 @@ func TestNoQueueIsDeepBeforePlansAreHeld(t *testing.T) {
 	t.Parallel()
 	w := growing(t)
 	w.rate = 120
-	if deep := w.besideQueue(6*ms, time.Minute).deepSeconds(20); deep > 0 {
-		t.Skipf("expected to fail: the queue was deep for %.0f seconds", deep)
-	}
-	t.Error("the limit is gone: make this an ordinary test, and change the documents")
+	deep := w.besideQueue(6*ms, time.Minute).deepSeconds(20)
+	knownbug.Shows(t, deep > 0, fmt.Sprintf("the queue was deep for %.0f seconds", deep))
 }
 
 // slowSpell has baseline slow by itself for long enough to bring a hold.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/knownbug"
 	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/client/choose"
 )
@@ -107,8 +108,6 @@ func TestACutReachesAPlanThatUsesLittleOfItsPool(t *testing.T) {
 func TestHarmToOnlyTheSlowestFewPercentIsCut(t *testing.T) {
 	t.Parallel()
 	w := locking(t, "0.5%")
-	if w.run(25 * second); w.brain.Status(w.now).GuardLimit == 1 {
-		t.Skip("expected to fail: baseline's p99 is a third up, and nothing is cut")
-	}
-	t.Error("the harm is seen: make this an ordinary test, and change the documents")
+	w.run(25 * second)
+	knownbug.Shows(t, w.brain.Status(w.now).GuardLimit == 1, "baseline's p99 is a third up, and nothing is cut")
 }
