@@ -8,6 +8,6 @@
 
 **Fix:** It had been thought to need a patch of asyncio. But that callback asks Ebb's task for its result, so Ebb can find the one future that it fills, and give it a class that holds the answers until its own result is taken. A `shield`'s future cannot be changed so, and passes answers on only to the tasks and gathers that await it at that moment. This rests on private names of asyncio, and passes on Python 3.10, 3.12 and 3.14.
 
-Still open: a plan that ignores [its own thread](../a-plan-takes-every-step.md#what-no-design-can-see), or a task on a loop that it runs itself. Ebb makes no task of that loop.
+A plan's own threads and loops [came later](bug-ignored-thread-served-in-part.md).
 
-**Tests:** `test_an_abandoned_task_gather_or_shield_takes_nothing`. `test_a_plan_that_ignores_what_its_own_thread_or_loop_has_got_is_unfinished` is expected to fail.
+**Tests:** `test_an_abandoned_task_gather_or_shield_takes_nothing`.

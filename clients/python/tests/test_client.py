@@ -6,6 +6,7 @@ import enum
 import itertools
 import multiprocessing
 import os
+import queue
 import select
 import socket
 import subprocess
@@ -272,10 +273,42 @@ def test_a_step_in_an_executors_job_counts_only_if_its_result_is_taken(agent, cl
     assert returned.integer() == (0 if taken else 1)
 
 
-def ignores_a_thread():
-    thread = threading.Thread(target=contextvars.copy_context().run, args=(a_step_on_a_thread,))
+def start_thread(code):
+    thread = threading.Thread(target=contextvars.copy_context().run, args=(code,))
     thread.start()
+    return thread
+
+
+def ignores_a_thread():
+    thread = start_thread(a_step_on_a_thread)
+    while thread.is_alive():  # The plan's other work outlasts it.
+        time.sleep(0.001)
+
+
+def gives_up_on_a_thread():
+    given_up = threading.Event()
+    thread = start_thread(lambda: given_up.wait() and a_step_on_a_thread())
+    thread.join(0.001)
+    given_up.set()
     thread.join()
+
+
+def ignores_a_thread_that_took_a_jobs_result():
+    with concurrent.futures.ThreadPoolExecutor() as jobs:
+        concurrent.futures.wait([job := jobs.submit(contextvars.copy_context().run, a_step_on_a_thread)])
+    contextvars.Context().run(start_thread(job.result).join)
+
+
+def on_another_threads_loop(take):
+    with contextlib.closing(asyncio.new_event_loop()) as loop:
+        (thread := threading.Thread(target=loop.run_forever)).start()
+        take(asyncio.run_coroutine_threadsafe(a_step(), loop))
+        loop.call_soon_threadsafe(loop.stop)
+        thread.join()
+
+
+def ignores_a_task_of_another_threads_loop():
+    on_another_threads_loop(lambda job: concurrent.futures.wait([job]))
 
 
 def ignores_a_task_of_its_own_loop():
@@ -285,14 +318,56 @@ def ignores_a_task_of_its_own_loop():
     asyncio.run(main())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/bug-abandoned-gather-served-in-part.md")
-@pytest.mark.parametrize("plan", [ignores_a_thread, ignores_a_task_of_its_own_loop])
-def test_a_plan_that_ignores_what_its_own_thread_or_loop_has_got_is_unfinished(agent, client, meanwhile, plan):
+def unfinished_steps(agent, client, meanwhile, plan):
     meanwhile(do, client, plan)
     request = agent.start_plan()
     _, returned = agent.expect(_wire.RETURN)
     agent.result(request, "failed")
-    assert returned.integer() == 1
+    return returned.integer(), returned.text()
+
+
+@pytest.mark.parametrize(
+    "plan",
+    [
+        ignores_a_thread,
+        gives_up_on_a_thread,
+        ignores_a_thread_that_took_a_jobs_result,
+        ignores_a_task_of_its_own_loop,
+        ignores_a_task_of_another_threads_loop,
+    ],
+)
+def test_a_plan_that_ignores_what_its_own_thread_or_loop_has_got_is_unfinished(agent, client, meanwhile, plan):
+    assert unfinished_steps(agent, client, meanwhile, plan)[0] == 1
+
+
+def a_slow_step_on_a_thread():
+    time.sleep(0.02)  # Its plan is already waiting when it ends.
+    return a_step_on_a_thread()
+
+
+def maps_over_an_executor():
+    with concurrent.futures.ThreadPoolExecutor() as jobs:
+        list(jobs.map(lambda c: c.run(a_slow_step_on_a_thread), [contextvars.copy_context() for _ in range(3)]))
+
+
+async def awaits_tasks():
+    await asyncio.gather(a_step(), awaited_when_done(a_step()), asyncio.to_thread(a_slow_step_on_a_thread))
+
+
+@pytest.mark.parametrize(
+    "plan",
+    [
+        lambda: start_thread(a_slow_step_on_a_thread).join(),
+        lambda: start_thread(a_slow_step_on_a_thread).join(ebb.time_left()),
+        lambda: start_thread(lambda: start_thread(a_slow_step_on_a_thread).join()).join(),
+        maps_over_an_executor,
+        lambda: asyncio.run(awaits_tasks()),
+        lambda: start_thread(lambda: asyncio.run(awaits_tasks())).join(),
+        lambda: on_another_threads_loop(lambda job: job.result()),
+    ],
+)
+def test_a_plan_that_waits_for_its_own_threads_jobs_and_loops_is_whole(agent, client, meanwhile, plan):
+    assert unfinished_steps(agent, client, meanwhile, plan) == (0, "")
 
 
 def test_the_loops_task_factory_stays_as_it_was(agent, meanwhile):
@@ -388,7 +463,6 @@ def test_a_batcher_that_a_plan_has_started_goes_on_reading_for_baseline(agent, m
     asyncio.run(main())
 
 
-@pytest.mark.xfail(strict=True, raises=ebb.CallError, reason="journal/bugs/bug-threads-shared-read-fails-baseline.md")
 def test_a_read_on_a_plans_own_thread_gives_baseline_no_error_of_ebbs(agent, client, meanwhile):
     shared = concurrent.futures.Future()
 
@@ -402,6 +476,76 @@ def test_a_read_on_a_plans_own_thread_gives_baseline_no_error_of_ebbs(agent, cli
     result = meanwhile(do, client, plan, shared.result)
     agent.start_plan(max_wait=0.001)
     agent.send(_wire.REPLY, agent.expect(_wire.WORK)[0], 8, "busy", b"")
+    assert result.result().value == "features"
+
+
+class Flight:
+    def __init__(self):
+        self.done, self.value, self.error = threading.Event(), None, None
+
+    def lead(self):
+        try:
+            self.value = a_read_on_a_thread()
+        except Exception as error:
+            self.error = error
+        self.done.set()
+
+    def follow(self):
+        assert self.done.wait(PATIENCE)
+        return self.error or self.value
+
+
+def test_a_baseline_that_follows_a_plans_thread_does_not_wait_for_a_frozen_agent(agent, client, meanwhile):
+    agent.gives_turns, flight = False, Flight()
+    result = meanwhile(do, client, flight.lead, flight.follow)
+    agent.start_plan(cutoff=10 * PATIENCE, max_wait=0.001)
+    assert result.result().value == "features"
+    assert agent.expect(_wire.RETURN)[1].integer() == 1, "the plan fails instead"
+
+
+def refuse_a_read(agent):
+    agent.gives_turns = False
+    request = agent.start_plan()
+    agent.send(_wire.REPLY, agent.expect(_wire.WORK)[0], 8, "busy", b"")
+    agent.expect(_wire.RETURN)
+    agent.result(request, "failed", patience=PATIENCE)
+
+
+@pytest.mark.parametrize("in_a_job", [False, True])
+def test_a_refused_read_that_nobody_can_share_is_not_made(agent, client, meanwhile, in_a_job):
+    got = []
+
+    def read():
+        try:
+            got.append(a_read_on_a_thread())
+        except ebb.CallError as error:
+            got.append(str(error))
+
+    meanwhile(do, client, lambda: meanwhile(contextvars.copy_context().run, read).result() if in_a_job else read())
+    refuse_a_read(agent)
+    assert got == ["busy"]
+
+
+UNSEEN = pytest.mark.xfail(strict=True, raises=LookupError, reason="bug-threads-shared-read-fails-baseline.md")
+
+
+@pytest.mark.parametrize("requests", [pytest.param(1, marks=UNSEEN), 2])
+def test_a_read_that_threads_share_through_a_queue_gives_baseline_no_error(agent, client, meanwhile, requests):
+    shared = queue.SimpleQueue()
+
+    def plan():
+        try:
+            shared.put(a_read_on_a_thread())
+        except ebb.CallError as error:
+            shared.put(error)
+
+    def baseline():
+        if isinstance(got := shared.get(), Exception):
+            raise LookupError from got
+        return got
+
+    for _ in range(requests):
+        concurrent.futures.wait([result := meanwhile(do, client, plan, baseline), meanwhile(refuse_a_read, agent)])
     assert result.result().value == "features"
 
 

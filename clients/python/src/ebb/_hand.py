@@ -1,12 +1,13 @@
 """Follows the answers of a plan's steps, and who else may be waiting for them."""
 
 import asyncio
-import sys
-from collections.abc import Callable, Iterable
-from concurrent.futures import Future
+import threading
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
 from contextvars import ContextVar
-from types import FrameType
 from typing import Any
+
+from . import _jobs
 
 
 class Hand:
@@ -15,6 +16,7 @@ class Hand:
     def __init__(self, task: "asyncio.Task[Any] | None" = None, loop: asyncio.AbstractEventLoop | None = None) -> None:
         self.answers: set[int] = set()
         self._task, self._loop = id(task), loop
+        self._threads: list[int] = []
         self._maker = in_hand.get(None) if loop else None
         self.awaited = loop is None  # by the plan
         self.shielded = self.has_callback = self.joined_by_baseline = self.began_in_time = False
@@ -22,25 +24,26 @@ class Hand:
         self.other_waits = 0  # how often the task has waited for what is neither a step nor a task of a plan
         self._makers_other_waits = self._maker.other_waits if self._maker else 0
 
-    def take(self, answers: Iterable[int]) -> None:
-        if not self._is_borrowed():
-            self.answers.update(answers)
+    @contextmanager
+    def on_this_thread(self) -> Iterator[None]:
+        """Is for a thread on which Ebb runs a plan or a part, and so always waits for."""
+        self._threads.append(ident := threading.get_ident())
+        try:
+            yield
+        finally:
+            self._threads.remove(ident)
 
-    def take_from_a_thread(self, answer: int) -> None:
-        """An executor's job holds its answers until the result of its future is asked for."""
-        if (job := _present_job()) is None:
-            self.take((answer,))
+    def take(self, answers: Iterable[int]) -> None:
+        if self._is_borrowed() or not (answers := tuple(answers)):
             return
-        if "ebb_answers" not in vars(job):
-            held: list[tuple[Hand, int]] = []
-            vars(job).update(ebb_answers=held, result=_handing_over(job.result, held))
-        vars(job)["ebb_answers"].append((self, answer))
+        on_own_loop = self._loop is not None and self._loop is asyncio._get_running_loop()
+        if on_own_loop or threading.get_ident() in self._threads or not _jobs.hold(lambda: self.take(answers)):
+            self.answers.update(answers)
 
     def _is_borrowed(self) -> bool:
         """Reports whether Ebb did not make the present task, which has this hand only by a copy of the context."""
-        if self._loop is None or self._loop is not asyncio._get_running_loop():
-            return False
-        task = asyncio.current_task(self._loop)
+        loop = asyncio._get_running_loop()
+        task = None if loop is None else asyncio.current_task(loop)
         return task is not None and id(task) != self._task
 
     def _answers_by_another_way(self) -> bool:
@@ -77,23 +80,3 @@ def waiter_behind(callback: object) -> str:
         return "await"
     is_asyncios = str(getattr(function, "__module__", "")).startswith("asyncio.")
     return str(getattr(function, "__qualname__", "")).partition(".")[0] if is_asyncios else ""
-
-
-def _present_job() -> "Future[object] | None":
-    frame: FrameType | None = sys._getframe()
-    while frame:
-        is_the_executors = frame.f_globals.get("__name__") == "concurrent.futures.thread"
-        if is_the_executors and isinstance(job := getattr(frame.f_locals.get("self"), "future", None), Future):
-            return job
-        frame = frame.f_back
-    return None
-
-
-def _handing_over(result: Callable[[float | None], object], held: list[tuple[Hand, int]]) -> Callable[..., object]:
-    def take(timeout: float | None = None) -> object:
-        value = result(timeout)
-        for hand, answer in held:
-            hand.answers.add(answer)
-        return value
-
-    return take

@@ -1,6 +1,5 @@
 """A running plan, and the steps of one that are the same for threads and for asyncio."""
 
-import threading
 import time
 from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator
 from contextlib import contextmanager
@@ -8,7 +7,7 @@ from contextvars import ContextVar
 from typing import Any, NamedTuple, TypeVar
 from urllib.parse import quote
 
-from . import _cpu, _wire
+from . import _cpu, _flights, _wire
 from ._greenlets import cpu_time
 from ._hand import Hand, in_hand
 from ._session import Session
@@ -73,12 +72,12 @@ class Scope:
         self.http: set[int] = set()  # the steps that make HTTP calls
         self._unfinished: set[int] = set()
         self._answered: set[int] = set()
-        self.hand, self._thread = Hand(), 0
+        self.hand = Hand()
         self._slice_ends = 0.0
 
     def enter(self) -> None:
         current.set(self)
-        self.hand, self._thread = in_hand.get(self.hand), threading.get_ident()
+        self.hand = in_hand.get(self.hand)
         in_hand.set(self.hand)
 
     def begin(self) -> int:
@@ -99,14 +98,12 @@ class Scope:
             yield ident
         except Exception as error:
             self.run.blame(error)
+            self.run.ration.sign(error)
             raise
         finally:
             hand.open_steps -= 1
         _cpu.mark(self.run)
-        if threading.get_ident() == self._thread:
-            in_hand.get(self.hand).take((ident,))
-        else:
-            in_hand.get(self.hand).take_from_a_thread(ident)
+        in_hand.get(self.hand).take((ident,))
         self._answered.add(ident)
         self._unfinished.remove(ident)
 
@@ -134,12 +131,12 @@ class Scope:
             self.run.blame(error)
         run, unfinished = self.run, len(self._unfinished)
         if left := len(self._answered - self.hand.answers):
-            self.run.blame(PlanError("ebb: the plan returned without awaiting a task or job that made a step"))
+            self.run.blame(PlanError("ebb: the plan returned without awaiting a task, job or thread that made a step"))
         run.session.returned(self.id, unfinished + left, run.error, late=not run.time_left(), http=len(self.http))
 
     @contextmanager
     def local(self, stage: str) -> Iterator[None]:
-        with self.step(even_late=self.may_serve_baseline()) as ident:
+        with self.step(even_late=self.run.time_left() > 0 or self.may_serve_baseline()) as ident:
             fields = _wire.integer(self.id) + _wire.integer(_wire.LOCAL_STAGE) + _wire.text(stage)
             self.run.session.send(_wire.frame(_wire.WORK, ident, fields))
             with self._reported(ident, lambda: cpu_time() - self.paused_cpu):
@@ -190,13 +187,16 @@ class Scope:
                 run.exchanges.discard(exchange)
                 run.session.listeners.pop(ident, None)
 
+    def may_be_shared(self) -> bool:
+        """Reports whether the present work's result or error can leave the plan. It is slow, so ask it last."""
+        return self.run.ration.reaches_baseline or in_hand.get(self.hand).may_be_shared() or bool(_flights.being_led())
+
     def may_serve_baseline(self) -> bool:
         """Reports whether the present work must get no error of Ebb's, since baseline may be waiting for it."""
-        hand = in_hand.get(self.hand)
-        return hand.may_be_shared() or (hand.is_background() and not self.run.time_left())
+        return (in_hand.get(self.hand).is_background() and not self.run.time_left()) or self.may_be_shared()
 
     def should_pause(self) -> bool:
-        if not self.run.time_left() and not in_hand.get(self.hand).may_be_shared():
+        if not self.run.time_left() and not self.may_be_shared():
             raise PlanEnded
         return time.monotonic() >= self._slice_ends
 

@@ -8,29 +8,38 @@ from contextvars import Context, copy_context
 from types import FrameType
 from typing import Any, TypeVar
 
-from . import _cpu
+from . import _cpu, _jobs
 from ._hand import Hand, in_hand, waiter_behind
 from ._plan import Run, current
 from ._types import PlanError
 
 T = TypeVar("T")
 
-
-def watch(loop: asyncio.AbstractEventLoop) -> None:
-    """Has Ebb make the tasks of plans. It leaves the loop's task factory alone, since anyio and others look at that."""
-    if not isinstance(loop.create_task, _CreateTask):
-        vars(loop)["create_task"] = _CreateTask(loop, loop.create_task)
+_watched: set[type] = set()
 
 
-class _CreateTask:
-    def __init__(self, loop: asyncio.AbstractEventLoop, earlier: Callable[..., asyncio.Task[Any]]) -> None:
-        self._loop, self._earlier = loop, earlier
+def watch() -> None:
+    """Has Ebb make the tasks of plans, on the present loop and on any that a plan may make.
 
-    def __call__(self, coro: Coroutine[Any, Any, T], **options: Any) -> asyncio.Task[T]:
+    It leaves task factories alone, since anyio and others look at those.
+    """
+    loop, uvloop = asyncio._get_running_loop(), sys.modules.get("uvloop")
+    for kind in asyncio.BaseEventLoop, getattr(uvloop, "Loop", None), loop and type(loop):
+        if isinstance(kind, type) and _watched.isdisjoint(kind.__mro__):
+            _watched.add(kind)
+            _make_plans_tasks(kind)
+
+
+def _make_plans_tasks(kind: Any) -> None:
+    earlier = kind.create_task
+
+    def create_task(self: asyncio.AbstractEventLoop, coro: Coroutine[Any, Any, T], **options: Any) -> object:
         context = options.get("context")
         if (scope := current.get() if context is None else context.get(current)) and asyncio.iscoroutine(coro):
-            return PlanTask(coro, scope.run, self._loop, **options)
-        return self._earlier(coro, **options)
+            return PlanTask(coro, scope.run, self, **options)
+        return earlier(self, coro, **options)
+
+    kind.create_task = create_task
 
 
 class _Turns(Coroutine[Any, Any, T]):
@@ -72,9 +81,13 @@ def _pass_on(answers: set[int], taker: FrameType) -> bool:
     if outer is not None:
         _put_into(outer, answers)
         return True
-    if not module.startswith("asyncio.") and not _cpu.in_turn():
+    if not module.startswith("asyncio.") and not _cpu.in_turn() and asyncio._get_running_loop():
         return False
-    if hand := in_hand.get(None):
+    if (hand := in_hand.get(None)) is None:
+        return True
+    if module == "asyncio.futures" and (job := taker.f_locals.get("concurrent")):  # run_coroutine_threadsafe
+        _jobs.hold_in(job, lambda: hand.take(answers))
+    else:
         hand.take(answers)
     return True
 
@@ -132,6 +145,7 @@ class PlanTask(asyncio.Task[T]):
 
     def __init__(self, code: Coroutine[Any, Any, T], run: Run, loop: asyncio.AbstractEventLoop, **options: Any) -> None:
         self._run, self._taken, self.hand = run, False, Hand(self, loop)
+        self.hand.awaited = not loop.is_running()  # as by run_until_complete
         maker = asyncio.current_task(loop)
         self.in_library: bool = isinstance(maker, PlanTask) and maker.in_library
         super().__init__(_Turns(code, run, self.hand), loop=loop, **options)

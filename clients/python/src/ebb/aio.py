@@ -229,9 +229,9 @@ class _Race(Race[T, Callable[[], Awaitable[T]]]):
     _unwanted: tuple[asyncio.Task[None], ...] = ()
     _baseline_runs = True
 
-    def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
+    def __exit__(self, kind: type[BaseException] | None, error: BaseException | None, *_: object) -> None:
         self._baseline_runs = False
-        super().__exit__(kind)
+        super().__exit__(kind, error)
         if kind is not GeneratorExit:  # Then the loop may have closed.
             for task in self._unwanted:
                 task.cancel()
@@ -250,7 +250,6 @@ class _Race(Race[T, Callable[[], Awaitable[T]]]):
             with contextlib.suppress(RuntimeError):  # The loop has closed.
                 task.get_loop().call_soon_threadsafe(self._cancel, task)  # A read may end on another thread.
 
-        _tasks.watch(asyncio.get_running_loop())
         task = _start_in(scope, run)
         scope.run.interrupt = interrupt
 
