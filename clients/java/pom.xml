@@ -4,7 +4,7 @@
 
   <groupId>io.github.lanternfeed</groupId>
   <artifactId>ebb-client</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <description>Spend spare compute on optional work in a ranking service, through ebb agent.</description>
 
   <properties>

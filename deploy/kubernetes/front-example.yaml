@@ -21,7 +21,7 @@ spec:
       # A native sidecar: it starts before the service, and gets its SIGTERM after the service has gone.
       initContainers:
         - name: ebb
-          image: registry.example.com/ebb:0.4
+          image: registry.example.com/ebb:0.5
           restartPolicy: Always
           args:
             - front

@@ -7,13 +7,13 @@ namespace: ebb
 images:
   - name: ebb-ledger
     newName: registry.example.com/ebb
-    newTag: "0.4"
+    newTag: "0.5"
   - name: ebb-controller
     newName: registry.example.com/ebb
-    newTag: "0.4"
+    newTag: "0.5"
   - name: ebb-relay
     newName: registry.example.com/ebb
-    newTag: "0.4"
+    newTag: "0.5"
 resources:
   - cluster.yaml
   - controller.yaml

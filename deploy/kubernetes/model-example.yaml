@@ -28,7 +28,7 @@ spec:
             capabilities: {drop: [ALL]}
         # An ordinary container: a native sidecar gets its SIGTERM only after the model has gone.
         - name: ebb
-          image: registry.example.com/ebb:0.4
+          image: registry.example.com/ebb:0.5
           args:
             - proxy
             - --pool=model

@@ -21,7 +21,7 @@ spec:
             seccompProfile: {type: RuntimeDefault}
           containers:
             - name: ebb
-              image: registry.example.com/ebb:0.4
+              image: registry.example.com/ebb:0.5
               args: [ledger, prune, --before=14d, --yes]
               envFrom:
                 - configMapRef: {name: ebb-env}
