@@ -62,6 +62,8 @@ func fullBelongings() *pb.Belongings {
 	fill(all.ProtoReflect())
 	all.Pools[0].Name = "model"
 	all.Plans[0].Bound = 0 // It is no longer written.
+	// These are put in force as they arrive, and so are held elsewhere. The tests in cuts_test.go follow them.
+	all.Plans[0].Cuts, all.CutsAcross = nil, nil
 	v := all.Governor.Verdicts[0]
 	v.Mean, v.Covariance, v.Latest = slices.Repeat(v.Mean, 4), slices.Repeat(v.Covariance, 16), slices.Repeat(v.Latest, 4)
 	return all
