@@ -876,7 +876,9 @@ type Controls struct {
 	// The share of spare capacity allowed, from 0 to 1.
 	Limit float64 `protobuf:"fixed64,4,opt,name=limit,proto3" json:"limit,omitempty"`
 	// The stops and limits in force on one plan or zone, each as the change that set it.
-	Scoped        []*LoggedChange `protobuf:"bytes,40,rep,name=scoped,proto3" json:"scoped,omitempty"`
+	Scoped []*LoggedChange `protobuf:"bytes,40,rep,name=scoped,proto3" json:"scoped,omitempty"`
+	// Only from GetControls: the leader's wall clock, by which changes are timed.
+	UnixMs        int64 `protobuf:"varint,41,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -944,6 +946,13 @@ func (x *Controls) GetScoped() []*LoggedChange {
 		return x.Scoped
 	}
 	return nil
+}
+
+func (x *Controls) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
 }
 
 type ExplainRequest struct {
@@ -1988,14 +1997,15 @@ const file_ebb_v1_admin_proto_rawDesc = "" +
 	"\x05gates\x18\x04 \x01(\rR\x05gates\x12\x14\n" +
 	"\x05cores\x18\x05 \x01(\rR\x05cores\x12\x14\n" +
 	"\x05cells\x18\x06 \x01(\rR\x05cells\x12%\n" +
-	"\x0eborrowed_gates\x18\a \x01(\rR\rborrowedGates\"\xbe\x01\n" +
+	"\x0eborrowed_gates\x18\a \x01(\rR\rborrowedGates\"\xd7\x01\n" +
 	"\bControls\x12\x1f\n" +
 	"\vlast_change\x18\x01 \x01(\x04R\n" +
 	"lastChange\x12#\n" +
 	"\rconfig_change\x18\x02 \x01(\x04R\fconfigChange\x12(\n" +
 	"\x04stop\x18\x03 \x01(\v2\x14.ebb.v1.LoggedChangeR\x04stop\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\x01R\x05limit\x12,\n" +
-	"\x06scoped\x18( \x03(\v2\x14.ebb.v1.LoggedChangeR\x06scoped\"$\n" +
+	"\x06scoped\x18( \x03(\v2\x14.ebb.v1.LoggedChangeR\x06scoped\x12\x17\n" +
+	"\aunix_ms\x18) \x01(\x03R\x06unixMs\"$\n" +
 	"\x0eExplainRequest\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\tR\x04plan\"\x93\x02\n" +
 	"\rChangeRequest\x12\x0e\n" +
