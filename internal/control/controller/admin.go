@@ -135,7 +135,10 @@ func (s adminService) GetControls(ctx context.Context, _ *ebbv1.GetControlsReque
 	if err := s.awaitChanges(ctx); err != nil { // A stop that is still being written came before the caller's change too.
 		return nil, status.FromContextError(err).Err()
 	}
-	err = s.asLeader(ctx, func(_ mono.Time, t *term) { resp = t.controls })
+	err = s.asLeader(ctx, func(_ mono.Time, t *term) {
+		resp = proto.CloneOf(t.controls)
+		resp.UnixMs = s.c.cfg.WallClock().UnixMilli()
+	})
 	return resp, err
 }
 

@@ -150,8 +150,8 @@ func (c *Client) Change(ctx context.Context, req *ebbv1.ChangeRequest) (*ebbv1.C
 		return c.rpc.Change(ctx, req)
 	}
 	for {
-		if controls, err := c.rpc.GetControls(ctx, &ebbv1.GetControlsRequest{}); err == nil {
-			req.Seen = new(controls.GetLastChange())
+		if seen, err := c.lastChangeBefore(ctx, time.Now()); err == nil {
+			req.Seen = &seen
 		} else if status.Code(err) != codes.Unimplemented { // A leader of 0.4 takes the change without.
 			return nil, err
 		}
@@ -160,6 +160,27 @@ func (c *Client) Change(ctx context.Context, req *ebbv1.ChangeRequest) (*ebbv1.C
 			return resp, err
 		}
 	}
+}
+
+// mostOvertaking is far more changes than are made while one command waits.
+const mostOvertaking = 100
+
+// lastChangeBefore leaves out the changes that were made while this very question was on its way. A change counts as that
+// only if it is later by this machine's clock and by the leader's too, so a clock that is wrong can add no older one.
+func (c *Client) lastChangeBefore(ctx context.Context, asked time.Time) (uint64, error) {
+	controls, err := c.rpc.GetControls(ctx, &ebbv1.GetControlsRequest{})
+	if err != nil {
+		return 0, err
+	}
+	last, askedMs := controls.GetLastChange(), max(asked.UnixMilli(), controls.GetUnixMs()-time.Since(asked).Milliseconds())
+	changes, err := c.History(ctx, last+1, mostOvertaking)
+	for _, change := range changes {
+		if change.GetUnixMs() <= askedMs || change.GetUnixMs() > controls.GetUnixMs() { // The latter was timed by a clock that ran ahead.
+			break
+		}
+		last = change.GetNumber() - 1
+	}
+	return last, err
 }
 
 // Bequest returns what an import takes from the controllers. It works on a retired cluster too.

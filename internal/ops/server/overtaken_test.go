@@ -1,11 +1,15 @@
 package server_test
 
 import (
+	"io"
+	"net"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/lanternfeed/ebb/internal/ops/admin"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 	"github.com/lanternfeed/ebb/transport"
 )
@@ -42,4 +46,33 @@ func TestAChangeThatArrivesLateUndoesNothing(t *testing.T) {
 			t.Errorf("%v after %v: %v", c.late, c.meanwhile, err)
 		}
 	}
+}
+
+func TestAResumeWhoseLinkStallsLiftsNoLaterStop(t *testing.T) {
+	t.Parallel()
+	n := pilot(t, transport.Config{})
+	cluster, ctx := dial(t, transport.Config{}, n.Addr()), within(t)
+	must(cluster.Stop(ctx, admin.Author{}))(t)
+	hop := must(net.Listen("tcp", "127.0.0.1:0"))(t)
+	defer hop.Close()
+	distant, resumed := dial(t, transport.Config{}, hop.Addr().String()), make(chan error)
+	go func() {
+		_, err := distant.Resume(ctx, admin.Author{})
+		resumed <- err
+	}()
+	first := must(hop.Accept())(t)
+	time.Sleep(2 * time.Millisecond) // Changes are timed in milliseconds.
+	must(cluster.Stop(ctx, admin.Author{}))(t)
+	go func() {
+		for from := first; from != nil; from, _ = hop.Accept() {
+			if to, err := net.Dial("tcp", n.Addr()); err == nil {
+				go func() { _, _ = io.Copy(to, from); _ = to.Close() }()
+				go func() { _, _ = io.Copy(from, to); _ = from.Close() }()
+			}
+		}
+	}()
+	if err := <-resumed; status.Code(err) != codes.Aborted {
+		t.Errorf("the earlier resume got %v", err)
+	}
+	must(distant.Resume(ctx, admin.Author{}))(t)
 }
