@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/grpc/codes"
@@ -34,14 +35,24 @@ func (s snapshot) origin() uint64 {
 	return binary.BigEndian.Uint64(sum[:])
 }
 
-// SalvageFolder retires a stopped controller's folder, and returns what it holds.
+// SalvageFolder retires a stopped controller's folder, and returns what it holds. If it is damaged, what could be read comes with the error.
 func SalvageFolder(ctx context.Context, cfg quorum.Config, successor identity.ID) (*ebbv1.Bequest, error) {
 	var held store
 	cfg.Group, cfg.StateMachine = identity.Controller, &held
-	if err := quorum.RetireFolder(ctx, cfg, successor, func(pebble.Reader, [][]byte) error { return nil }); err != nil {
-		return nil, err
-	}
-	return held.snapshot().bequest(), nil
+	var bequest *ebbv1.Bequest
+	err := quorum.RetireFolder(ctx, cfg, successor, func(db pebble.Reader, unapplied [][]byte) error {
+		err := held.Load(db)
+		if err != nil {
+			return err
+		}
+		for _, command := range unapplied {
+			_, unread := held.Apply(db, new(pebble.Batch), command)
+			err = errors.Join(err, unread)
+		}
+		bequest = held.snapshot().bequest()
+		return err
+	})
+	return bequest, err
 }
 
 func (s adminService) Bequeath(ctx context.Context, _ *ebbv1.BequeathRequest) (*ebbv1.Bequest, error) {
