@@ -55,11 +55,14 @@ type Input struct {
 	Has func(plan string) bool
 }
 
+// ExcludedSuffix ends the name under which an endpoint's excluded requests are measured.
+const ExcludedSuffix = "(excluded)"
+
 // MeasuredAs is the endpoint that the request's baseline counts toward. Excluded requests have one
 // of their own, so that they move no cutoff, and are still protected from others' plans.
 func (in *Input) MeasuredAs() string {
 	if in.Exclude {
-		return in.Endpoint + "(excluded)"
+		return in.Endpoint + ExcludedSuffix
 	}
 	return in.Endpoint
 }

@@ -49,7 +49,7 @@ func (m *cellMeter) note(d *choose.Decision) {
 // countBaseline counts a request's baseline in t, which is for the leader, and for the dispatcher too.
 func (c *Client) countBaseline(t *clientTally, in *choose.Input, d *choose.Decision, ending choose.Reason, took time.Duration, failed bool) *endpointTally {
 	endpoint := in.MeasuredAs()
-	e := entry(&t.endpoints, endpoint, MaxEndpoints)
+	e := entry(&t.endpoints, endpoint, t.roomFor(endpoint))
 	e.count(d, ending, took, in.Units(), failed)
 	e.inCells = e.inCells || d.Cell != nil
 	if t.cell = d.Cell; slices.Contains(d.Cell.GetTroubled(), endpoint) {
@@ -61,7 +61,7 @@ func (c *Client) countBaseline(t *clientTally, in *choose.Input, d *choose.Decis
 	}
 	s := stripe.Lock(&c.cell.tallies)
 	s.Value.requests++
-	inCell := entry(&s.Value.endpoints, endpoint, MaxEndpoints)
+	inCell := entry(&s.Value.endpoints, endpoint, s.Value.roomFor(endpoint))
 	inCell.count(d, ending, took, in.Units(), failed)
 	inCell.noteVersions(d.Terms)
 	s.Unlock()

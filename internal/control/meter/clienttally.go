@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -73,7 +74,7 @@ func (t *clientTally) merge(r *pb.ClientReport) {
 	t.failed += min(r.Failed, r.Requests)
 	for _, e := range r.Endpoints {
 		t.makeRoomFor(e)
-		entry(&t.endpoints, e.Name, MaxEndpoints).merge(e, r.Requests, amount(r.ClientSeconds))
+		entry(&t.endpoints, e.Name, t.roomFor(e.Name)).merge(e, r.Requests, amount(r.ClientSeconds))
 	}
 	t.placeFailures(r)
 	t.cuts.merge(r.Cuts)
@@ -112,15 +113,33 @@ func (t *clientTally) merge(r *pb.ClientReport) {
 	}
 }
 
+// roomFor is the size of the table that has no room for a new name. Excluded requests have as many places again, of their own.
+func (t *clientTally) roomFor(name string) int {
+	if len(t.endpoints.keys) < MaxEndpoints || find(&t.endpoints, name) != nil {
+		return MaxEndpoints
+	}
+	return MaxEndpoints + len(t.endpoints.keys) - len(t.rivalsOf(name))
+}
+
+// rivalsOf returns the tallies that take the same kind of place as a name.
+func (t *clientTally) rivalsOf(name string) (rivals []*endpointTally) {
+	for i, other := range t.endpoints.keys {
+		if strings.HasSuffix(other, choose.ExcludedSuffix) == strings.HasSuffix(name, choose.ExcludedSuffix) {
+			rivals = append(rivals, t.endpoints.values[i])
+		}
+	}
+	return rivals
+}
+
 // makeRoomFor drops the endpoint with the fewest requests from a full table, if e has more.
 // So one client's stray names cannot crowd out another's real ones.
 func (t *clientTally) makeRoomFor(e *pb.EndpointReport) {
-	if len(t.endpoints.keys) < MaxEndpoints || find(&t.endpoints, e.Name) != nil {
+	if len(t.endpoints.keys) < t.roomFor(e.Name) || find(&t.endpoints, e.Name) != nil {
 		return
 	}
 	var newcomer Sketch
 	newcomer.MergeProto(e.Baseline)
-	least := slices.MinFunc(t.endpoints.values, func(a, b *endpointTally) int { return cmp.Compare(a.baseline.Count(), b.baseline.Count()) })
+	least := slices.MinFunc(t.rivalsOf(e.Name), func(a, b *endpointTally) int { return cmp.Compare(a.baseline.Count(), b.baseline.Count()) })
 	if least.baseline.Count() < newcomer.Count() {
 		remove(&t.endpoints, least)
 	}

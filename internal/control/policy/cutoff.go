@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/client/choose"
 	"github.com/lanternfeed/ebb/internal/control/meter"
 	"github.com/lanternfeed/ebb/internal/control/tail"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -20,7 +22,7 @@ func (b *Brain) learnTails(now mono.Time, r *pb.ClientReport) (names []string) {
 	for _, e := range r.GetEndpoints() {
 		name := b.measuredAs(now, e.Name)
 		if names = append(names, name); b.endpoints[name] == nil {
-			if name == meter.BadName || len(b.endpoints) >= meter.MaxEndpoints && !b.evictFor(now, name) {
+			if name == meter.BadName || strings.HasSuffix(name, choose.ExcludedSuffix) || len(b.endpoints) >= meter.MaxEndpoints && !b.evictFor(now, name) {
 				continue
 			}
 			b.endpoints[name] = &tail.Tail{}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/client/choose"
 	"github.com/lanternfeed/ebb/internal/control/meter"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -52,5 +53,18 @@ func TestARelayKeepsTheBusiestEndpoints(t *testing.T) {
 	relay.AddClient(w.strays(1))
 	if kept := relay.Drain().Clients.Endpoints; len(kept) != meter.MaxEndpoints || named(kept, busy[0].Name) == nil {
 		t.Errorf("the busy endpoint is not among the %d that were kept", len(kept))
+	}
+}
+
+func TestExcludedRequestsTakeNoEndpointsPlace(t *testing.T) {
+	t.Parallel()
+	w, client, relay := newWorld(t, noLevers), meter.NewClient(1), meter.NewMerger(1)
+	for i := range 2 * meter.MaxEndpoints {
+		client.Observe(&choose.Input{Endpoint: fmt.Sprint(i / 2), Exclude: i%2 == 0}, choose.Decision{}, w.usual(), choose.LowValue, 0)
+	}
+	relay.AddClient(client.Drain(time.Second))
+	r := relay.Drain()
+	if w.brain.Report(w.now, r); len(r.Clients.Endpoints) != 2*meter.MaxEndpoints || w.brain.endpoints[fmt.Sprint(meter.MaxEndpoints-1)] == nil {
+		t.Errorf("%d names are watched for harm, or the last endpoint is not measured", len(r.Clients.Endpoints))
 	}
 }
