@@ -52,6 +52,30 @@ func TestHarmAtFrontEndsIsCutAndWorkComesBack(t *testing.T) {
 	w.within("attempts once it has passed", w.run(5 * second)["attempts"]/free, 0.85, 1.3)
 }
 
+// The governor may rest a plan altogether, so what is left of it is measured past the end of a rest.
+func TestWithTheGovernorHarmAtFrontEndsIsCutAndWorkComesBack(t *testing.T) {
+	slowtest.Sweep(t)
+	t.Parallel()
+	harm := 0.0
+	w := guarded(t, func(_ *world, busy float64) float64 { return 1 + harm*busy })
+	w.run(15 * second)
+	free := w.run(5 * second)["attempts"]
+
+	harm = 1
+	w.run(20 * second)
+	w.within("attempts under harm", w.run(5 * second)["attempts"]/free, 0, 0.4)
+	w.within("the cutoff under harm, over the p99 with none", millis(w.cutoff())/60, 0.8, 1)
+	w.blames("big", "guard", "big", 0.3)
+
+	w.brain = New(w.cfg, w.saved, w.now, 2)
+	w.setGates(w.gates...)
+	w.within("a successor's attempts", w.run(30 * second)["attempts"]/free, 0.02, 0.4)
+
+	harm = 0
+	w.run(90 * second)
+	w.within("attempts once it has passed", w.run(5 * second)["attempts"]/free, 0.85, 1.3)
+}
+
 func TestQuietPeriodsAreCheapAndCalmWhenLoadMoves(t *testing.T) {
 	slowtest.Sweep(t)
 	t.Parallel()
@@ -153,10 +177,7 @@ func TestQuietPeriodsJudgeABaselineWithTwoSpeeds(t *testing.T) {
 				// This is expected to fail: so wide a baseline needs more requests to show even gross harm.
 				// See journal/bugs/bug-k11-unsafe-start.md. Once it is cut, drop the exception.
 				if limit := w.brain.Status(w.now).GuardLimit; slowShare == 0.5 && rate == 300 {
-					if limit <= 0.6 {
-						t.Errorf("the limit is %v, so this is no longer expected to fail", limit)
-					}
-					return
+					knownbug.Shows(t, limit > 0.6, "quiet periods alone do not see it")
 				}
 				w.within("the limit under harm", w.brain.Status(w.now).GuardLimit, 0, 0.6)
 			})
