@@ -124,7 +124,7 @@ func TestAGateInACgroupFollowsItsRequestAndItsQuota(t *testing.T) {
 
 func TestAGateThatWasGivenNoCPULeavesItToANeighborInAnotherCgroup(t *testing.T) {
 	core, _ := whereRunning()
-	p := startPod(t, "taskset", "-c", strconv.Itoa(core))
+	p := startPod(t, "env", "-u", "GOMAXPROCS", "taskset", "-c", strconv.Itoa(core))
 	startProcess(t, "taskset", "-c", strconv.Itoa(core), "sh", "-c", "while :; do :; done")
 	p.await("the gate to give way", func(_ int, cpu float64) bool { return cpu < 0.15 })
 }
@@ -142,7 +142,7 @@ func TestAGateThatWasGivenNoCPULeavesItToANeighborInAnotherSession(t *testing.T)
 	apart := func(args ...string) *bufio.Reader {
 		return startProcess(t, append([]string{"setsid", "taskset", "-c", strconv.Itoa(core)}, args...)...)
 	}
-	p := testPod{t: t, lines: apart("env", podVariable+"=1", os.Args[0], "-test.run=^"+t.Name()+"$")}
+	p := testPod{t: t, lines: apart("env", "-u", "GOMAXPROCS", podVariable+"=1", os.Args[0], "-test.run=^"+t.Name()+"$")}
 	apart("sh", "-c", "while :; do :; done")
 	p.await("the gate to give way", func(_ int, cpu float64) bool { return cpu < 0.15 })
 }

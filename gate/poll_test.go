@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/knownbug"
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/base/netpoll"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -192,11 +193,11 @@ func TestGoroutinesThatComputeBeforeTheyYieldLeaveNoMessageUnread(t *testing.T) 
 		waited <- computed.Load()
 		return err
 	}))
-	for id := range uint64(jobs) {
-		c.start(id + 1)
-		if c.reply(); <-waited > most {
-			t.Skip("expected to fail: nothing can hold back a goroutine that has yet to call Yield")
-		}
+	unread := false
+	for id := uint64(1); id <= jobs && !unread; id++ {
+		c.start(id)
+		c.reply()
+		unread = <-waited > most
 	}
-	t.Error("the bug is gone: make this an ordinary test, and take it out of the README's known issues")
+	knownbug.Shows(t, unread, "nothing can hold back a goroutine that has yet to call Yield")
 }

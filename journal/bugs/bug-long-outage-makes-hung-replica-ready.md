@@ -10,4 +10,4 @@
 
 **Limit:** During the outage itself the replica is still ready after a minute. With no lease the proxy may send no warm-up, so it cannot tell a model that hangs from one that has loaded since. Staying unready would let Ebb's outage keep healthy replicas from baseline.
 
-**Test:** `TestAHungReplicaIsUnreadyAgainAfterALongOutage`.
+**Test:** `TestAHungReplicaIsUnreadyAgainAfterALongOutage`. `TestAReplicaWhoseWarmUpHungStaysUnreadyThroughALongOutage` shows the limit, and is expected to fail.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/ebbtest"
+	"github.com/lanternfeed/ebb/internal/base/knownbug"
 )
 
 const askUpgrade = "GET /ws HTTP/1.1\r\nHost: a\r\nUpgrade: websocket\r\n\r\n"
@@ -40,6 +41,15 @@ func TestBytesAheadOfAnUpgradesAnswerWaitForNothing(t *testing.T) {
 			w.expect(t, later)
 		}
 	}
+}
+
+// This test is expected to fail: see journal/bugs/bug-request-ahead-of-an-upgrade-is-held.md.
+func TestARequestAheadOfAnUpgradesAnswerWaitsForNothing(t *testing.T) {
+	w := connect(t, ebbtest.Baseline(t), askUpgrade+plainGet)
+	w.expect(t, askUpgrade)
+	_ = w.server.SetReadDeadline(time.Now().Add(100 * time.Millisecond))
+	_, err := io.ReadFull(w.server, make([]byte, len(plainGet)))
+	knownbug.Shows(t, err != nil, "a backend that declined would run it with its Ebb headers")
 }
 
 func TestADeclinedUpgradeEndsItsConnectionSoThatNoRequestGoesUnread(t *testing.T) {

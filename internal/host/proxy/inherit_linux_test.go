@@ -15,6 +15,7 @@ import (
 
 	"github.com/lanternfeed/ebb/gate"
 	"github.com/lanternfeed/ebb/internal/base/extra"
+	"github.com/lanternfeed/ebb/internal/base/knownbug"
 	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/transport"
 )
@@ -234,10 +235,7 @@ func TestAProxyThatLeavesFirstLearnsWhetherItsCallsHang(t *testing.T) {
 
 // This test is expected to fail. It shows a limit that docs/guarantees.md states, and is skipped while that stands.
 func TestACallThatHangsJustBeforeItsProxyIsKilledKeepsItsSlot(t *testing.T) {
-	if p := restartWithACall(t, time.Hour, true); p.room() == 2 {
-		t.Skip("expected to fail: nothing tells such a call from one that has since ended")
-	}
-	t.Error("the limit is gone: make this an ordinary test, and change the documents")
+	knownbug.Shows(t, restartWithACall(t, time.Hour, true).room() == 2, "nothing tells such a call from one that has since ended")
 }
 
 func TestAReplicasHungCallKeepsItsSlotAndHoldsUpAStopAcrossARestart(t *testing.T) {

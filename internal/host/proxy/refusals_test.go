@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/gate"
+	"github.com/lanternfeed/ebb/internal/base/knownbug"
 )
 
 // refusing is a proxy before a backend that takes two calls at once, and answers 503 past that.
@@ -143,13 +144,13 @@ func TestOneRefusalOverHTTP2TeachesTheBackendsLimit(t *testing.T) {
 // before the first refusal. The backend stands for any that is full while slots are free.
 func TestABackendThatIsFullBelowItsSlotsRefusesNoBaseline(t *testing.T) {
 	t.Parallel()
-	for _, http2 := range []bool{false, true} {
-		r, patience := startRefusing(t, 8, http2), time.Now().Add(5*time.Second)
-		if !r.crowd(0, func() bool { return time.Now().After(patience) }) {
-			t.Skip("expected to fail: a warm-up got a baseline call refused")
-		}
+	for name, http2 := range map[string]bool{"HTTP1": false, "HTTP2": true} {
+		t.Run(name, func(t *testing.T) {
+			r, patience := startRefusing(t, 8, http2), time.Now().Add(5*time.Second)
+			served := r.crowd(0, func() bool { return time.Now().After(patience) })
+			knownbug.Shows(t, !served, "a warm-up got a baseline call refused")
+		})
 	}
-	t.Error("the limit is gone: make this an ordinary test, and change the documents")
 }
 
 func TestAFullBackendIsProbedOnlyNowAndThen(t *testing.T) {
