@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"sync/atomic"
 	"time"
 )
@@ -14,6 +15,9 @@ import (
 // stalledWrite is how long the backend may leave a piece of a request unread before the plan's copy is given up.
 // Its caller may have left, behind bytes that the front has no room for.
 const stalledWrite = time.Second
+
+// bodyLag is how long a head waits for the start of its body.
+const bodyLag = 250 * time.Millisecond
 
 // upload passes an HTTP/1 request on as it arrives, and keeps the body of a call.
 type upload struct {
@@ -25,7 +29,7 @@ type upload struct {
 	err    error  // of the last read: io.EOF at the body's end
 }
 
-// beginUpload reads the start of a body that is sure to follow, so that a small request leaves in one write.
+// beginUpload reads the start of a body that follows its head at once, so that a small request leaves in one write.
 func (x *exchange) beginUpload() {
 	r := x.request
 	x.upload.buffer = buffers.Get().(*[bufferSize]byte)
@@ -36,9 +40,20 @@ func (x *exchange) beginUpload() {
 	if expects {
 		_, _ = io.WriteString(x.caller, "HTTP/1.1 100 Continue\r\n\r\n")
 	}
-	if expects || r.length != inChunks {
+	if r.length == 0 || (expects || r.length != inChunks) && x.bodyBegins() {
 		x.readPiece()
 	}
+}
+
+// bodyBegins waits bodyLag at most, since a caller may send nothing until the backend has answered its head.
+func (x *exchange) bodyBegins() bool {
+	if x.in.Buffered() > 0 {
+		return true
+	}
+	_ = x.caller.SetReadDeadline(time.Now().Add(bodyLag))
+	_, err := x.in.Peek(1)
+	_ = x.caller.SetReadDeadline(time.Time{})
+	return !errors.Is(err, os.ErrDeadlineExceeded)
 }
 
 func (x *exchange) readPiece() {
