@@ -27,12 +27,18 @@ func tightness(head http.Header, fieldBytes int) (room, perField int, tight bool
 
 // labelsFor returns the labels of an answer with this head. A tight one gets those that fit, and never a token.
 // Nor is it ever replaced, so the outcomes that are lost say nothing of a plan.
+// Long names can make labels of over labelText. Those too are cut to what nginx takes.
 func (v verdict) labelsFor(head http.Header, fieldBytes int) []label {
-	if room, perField, tight := tightness(head, fieldBytes); tight && v.enhanced == nil {
-		for i, l := range v.labels {
-			if room -= len(l.name) + len(l.value) + perField; room < 0 || l.name == tokenHeader {
-				return v.labels[:i]
-			}
+	room, perField, tight := tightness(head, fieldBytes)
+	if !tight {
+		room, perField = maxHeadText-framingText-sizeOf(head, textPerField), textPerField
+	}
+	if takesMore := tight && v.enhanced != nil || !tight && room < 0; takesMore {
+		return v.labels
+	}
+	for i, l := range v.labels {
+		if room -= len(l.name) + len(l.value) + perField; room < 0 || tight && l.name == tokenHeader {
+			return v.labels[:i]
 		}
 	}
 	return v.labels
