@@ -48,3 +48,12 @@ So a caller that is not gRPC gets it right behind its last open call's answer, o
 no request has been in hand for 3 s and every answer has been delivered, or for `--drain` at most.
 
 A caller that connects during the drain, as it may until its load balancer has seen `/readyz` fail, is asked in the same way after 20 s, or half of the time left if that is less. If requests stop sooner, such an HTTP/2 caller is asked then, and the front waits 3 s more. These times are fitted to `--drain`, so set it below the time after which the front is killed, which is 30 s by default in Kubernetes.
+
+## What the proxy cannot do
+
+These too are by reasoning.
+
+- **[End a call that the backend never ends](bugs/bug-stop-leaves-hung-call-running.md).** It can only hang up, which frees no blocked worker. To free the slot would give extra work one of baseline's workers, and to confirm the stop would be untrue.
+- **Save the calls in hand when it is killed.** Their connections end in it, as a front's do.
+- **Tell a caller that has left from one that has closed only its sending half.** Both send one FIN, and only bytes written to the caller show which it was. Before the backend has accepted there are none to write.
+  So behind [a full listen queue](bugs/bug-proxy-queues-for-full-backend.md) it must reset both or run both, and to run an abandoned call is worse.

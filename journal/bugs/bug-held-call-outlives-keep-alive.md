@@ -6,4 +6,18 @@
 - **Fix:** The request's first line goes ahead.
 - **Tests:** `TestTheConnectionOfAHeldCallDoesNotLookIdle` in `internal/host/proxy`.
 - **Left:** The first run after the fix, on crowded cores, still lost 3 of 128 calls, and later ones none. In that case callers wait for each other, so a held call lengthens the others' rests. Those were seen to spread from 4 to 6 s, and one of just 5 s crosses the backend's close as it would directly. That is the likely cause, and is not proved.
-  HTTP/2 has no part of a request that could go ahead. A server whose limit on reading a head is shorter than an extra call can still fail a held one.
+  HTTP/2 has no part of a request that could go ahead: `TestTheConnectionOfAHeldHTTP2CallDoesNotLookIdle` is expected to fail. A server whose limit on reading a head is shorter than an extra call can still fail a held one.
+
+## The run that still failed
+
+Nine more runs, with each rest logged, lost none of 1,152 calls. Holds stretched 338 rests past 4.5 s and 301 past 5 s, up to 6.02 s.
+
+With no extra work, 400 calls were then made after rests of 4.985 to 5.010 s:
+
+| Path | Failed | After rests of |
+|---|---|---|
+| Directly to uvicorn | 6 | 4.9990 to 5.0004 s |
+| Through the proxy | 7 | 4.9990 to 5.0005 s |
+
+So a call fails in a window of about 1.5 ms, which the proxy did not widen, and the case's rests fall on both sides of it. Its callers rest together, so several would fail at once.
+That fits the failed run, but the failure did not come again, so it is still not proved. Any delay, a queue in the backend included, moves such a caller's next call.

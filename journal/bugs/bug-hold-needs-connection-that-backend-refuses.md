@@ -6,3 +6,4 @@
 - **Fix, in part:** A failed dial ends all holds and rests plans, so later requests find their pool's connections free. The request itself dials again for 5 s, while other connections work, which covers a reload.
 - **Why the rest is open:** If the listener stays closed, only the held connection could serve the request. The front cannot tell that the two belong to one pool, and lending gave callers each other's answers, which is worse.
 - **Tests:** `TestARequestThatAHoldMadeReconnectOutlastsAClosedListener` in `internal/client/front`, and `TestARequestThatAHoldMadeReconnectIsServedThoughTheListenerStaysClosed`, expected to fail.
+- **Not tried:** To hold an answer only once a fresh backend connection has been made in place of its own. That one has carried no request, so any caller could take it, and a failed dial would give up the hold in time. It costs a dial for each hold, and an unused connection can occupy a worker.
