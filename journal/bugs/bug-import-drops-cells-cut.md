@@ -6,6 +6,11 @@
 
 **Cause:** Only a cell's relay and clients hold its cuts. The leader hears of them, but only as shares, for status.
 
-**Fix:** None: this is open, for lack of time. Restoring them as the leader's own would cut every cell for the trouble of one, at each failover. A fix needs cells' states to be saved through the leader, and given back by name. An import at least keeps the safe start, which had briefly been skipped.
+**Fix:** A cell's cut carries its state to the leader, which keeps it in the account of the plan's version. So it follows a failover, a move, an import and a rollback as costs do. The terms list these cuts. A client with no dispatcher's state obeys them all until its dispatcher has taken over, and passes them on. The dispatcher adopts those of its own cell.
+A cut for harm to another service now keeps its victim through a move and an import.
 
-**Test:** `TestAnImportDropsTheCutsThatCellsHaveMade` in internal/control/services is expected to fail.
+**What failed:** At first a new client dropped the kept cuts at its dispatcher's first word. After a restart of everything, the plan then had 27 attempts in one second, and 7 requests failed.
+
+**Tests:** `TestTheLeaderKeepsTheCutsThatCellsHaveMade`, `TestANewDispatcherWithNewClientsGetsItsCutsFromTheLeader`, `TestANewClientObeysTheKeptCutsUntilItsDispatcherHasTakenOver` and `TestACutForAnotherServiceIsKeptWithItsVictim`.
+
+**Cost:** A new cell obeys other cells' cuts for up to 3 s. A service keeps its deepest 64, by the cell's name, so a formed cell that gets another number starts without.

@@ -10,4 +10,9 @@
 
 **Test:** `TestWorkThatIsLostCountsAgainstLimitsAndShares` in internal/control/services.
 
-On real processes and shared cores, the plan then used 14% and 12% over 20 s, which is about 60 attempts. Whether that excess is chance is not known.
+## The limit was still a forecast
+
+On real processes the plan then used 14% and 12% over 20 s. Nothing set its use against its limit, so any error in the forecast stood.
+The leader now keeps an overdraft: measured CPU time, less what the limit allows, and never under zero. It is paid back over 4 s. Three runs then used 8%, 7% and 9%.
+
+`TestAPlanPaysBackWhatItUsesPastItsLimit` has slow spells, and used 10.9% without this. **Cost:** unused time is not saved up, so a plan with few attempts stays under its limit.

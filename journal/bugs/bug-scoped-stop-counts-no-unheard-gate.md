@@ -4,4 +4,4 @@
 - **First try:** Count the gates whose record is not usable. The new test showed that a frozen gate stays usable while its pool has no share, which is just what such a stop brings about.
 - **Fix:** Such a stop calls the roll, as a full stop does. A gate is heard once it has applied a later grant and named no running handler. Its record says whether it can name them.
 - **Test:** `TestAPlansStopCountsGatesThatCannotSayWhatTheyRunAsUnheard`.
-- **Open:** A zone's stop hears only from that zone's gates. A tester's handler ran 3.9 s past the confirmation on a borrowed replica. Jobs do not carry their client's zone, which a fix needs.
+- **Later:** [A zone's stop](bug-zone-stop-misses-borrowed-replicas.md) hears from every gate too.

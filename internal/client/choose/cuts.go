@@ -67,8 +67,12 @@ func (c *Chooser) SetCell(now mono.Time, terms *pb.CellTerms) {
 		return
 	}
 	next := &cellView{terms, c.cellAt(now).cuts.renew(terms.Cuts), now.Add(CellTermsLast), now.Add(CellTermsLast)}
-	if old := c.cell.Load(); old != nil && terms.WantsSaved && len(terms.Cuts) == 0 && now < old.formerEnds {
-		next.cuts, next.formerEnds = old.cuts, old.formerEnds
+	if old := c.cell.Load(); terms.WantsSaved && len(terms.Cuts) == 0 {
+		if old == nil {
+			next.cuts = c.cellAt(now).cuts
+		} else if now < old.formerEnds {
+			next.cuts, next.formerEnds = old.cuts, old.formerEnds
+		}
 	}
 	c.cell.Store(next)
 }
