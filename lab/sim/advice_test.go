@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lanternfeed/ebb/internal/base/knownbug"
 	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/control/advice"
 	"github.com/lanternfeed/ebb/lab/raw"
@@ -80,6 +81,14 @@ func TestTheAdvisedGainFromAReplicaIsNearTheMeasuredOne(t *testing.T) {
 			t.Errorf("with %d replicas, one more is said to gain %.0f an hour, and gains %.0f", n, advised[n], measured[n])
 		}
 	}
+}
+
+// This is expected to fail: journal/replica-advice.md.
+func TestTheAdvisedGainIsNearTheMeasuredOneWherePlansCompeteOnPoorHints(t *testing.T) {
+	slowtest.Sweep(t)
+	t.Parallel()
+	advised, measured := gains(t, "traffic: {load: 0.85, size_sigma: 0.7}\nvalue: {user_sigma: 0.9}", 201, 1)
+	knownbug.Shows(t, advised[0] > 1.25*measured[0], fmt.Sprintf("the first replica is said to gain %.0f an hour, and gains %.0f", advised[0], measured[0]))
 }
 
 func TestALoneReplicaAddsValueOffPeak(t *testing.T) {
