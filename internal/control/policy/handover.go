@@ -143,7 +143,7 @@ func (b *Brain) inherited(now mono.Time) *pb.Terms {
 		return nil
 	}
 	terms := proto.CloneOf(h.saved.Terms)
-	terms.Endpoints = nil
+	terms.Endpoints, terms.CellCuts = nil, b.keptCellCuts() // A new cut is saved at once, beside older terms.
 	for _, e := range b.cutoffs() {
 		if was := named(h.saved.Terms.Endpoints, e.Name); was != nil && was.CutoffUs < e.CutoffUs {
 			e = was

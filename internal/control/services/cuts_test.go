@@ -80,3 +80,17 @@ func TestACutForAnotherServiceIsKeptWithItsVictim(t *testing.T) {
 		})
 	}
 }
+
+func TestASuccessorsFirstTermsHaveACellsCutThatIsNewerThanTheSavedTerms(t *testing.T) {
+	w := newWorld(t, cutServices, "a")
+	w.all.SetClock(w.now, 1)
+	w.tenants[0].rate = 300
+	w.run(15 * time.Second)
+	cut := &pb.CutStatus{Plan: "a", Cell: "x", Endpoint: "home", Lasting: &pb.SavedCut{RestS: 20}}
+	w.all.owner("a").Merge(w.now, &pb.Belongings{Plans: []*pb.SavedPlan{{Name: "a", Version: "one", CellCuts: []*pb.CutStatus{cut}}}})
+	w.failOver()
+	w.all.Advance(w.now)
+	if cuts := w.all.owner("a").out.Terms.CellCuts; len(cuts) != 1 {
+		t.Errorf("the cells' cuts are %v", cuts)
+	}
+}
