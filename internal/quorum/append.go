@@ -14,8 +14,8 @@ type appendJob struct {
 	hard     raftlog.HardState
 	snapshot *raftpb.Snapshot
 	entries  []*raftpb.Entry
-	// shed cuts all of the log that no node needs, whatever RetainBytes says.
-	shed bool
+	// seal starts a new segment, so that all before it can be cut.
+	seal bool
 	// then runs on the loop once this job, and all before it, are durable.
 	then func()
 }
@@ -49,11 +49,9 @@ func (r *replica) appendLoop() error {
 	for jobs := r.appends.take(r.ctx); jobs != nil; jobs = r.appends.take(r.ctx) {
 		var hard raftlog.HardState
 		var entries []*raftpb.Entry
-		retain := r.cfg.RetainBytes
+		var seal bool
 		for _, job := range jobs {
-			if hard = job.hard; job.shed {
-				retain = 0
-			}
+			hard, seal = job.hard, seal || job.seal
 			if job.snapshot != nil {
 				entries = nil // the snapshot supersedes them
 				if err := r.install(hard, snapshotPosition(job.snapshot)); err != nil {
@@ -80,12 +78,17 @@ func (r *replica) appendLoop() error {
 		if r.node.damage.Load() != nil && !r.folder.onlyVoter() {
 			needed = 0 // The log must reach back to the copy that is on its way.
 		}
-		if retain == 0 {
+		if seal {
 			if err := log.Seal(); err != nil {
 				return err
 			}
 		}
-		if err := log.Compact(min(flushed, needed), retain); err != nil {
+		if shed := min(flushed, needed, r.shedTo.Load()); shed > 0 {
+			if err := log.Compact(shed, 0); err != nil {
+				return err
+			}
+		}
+		if err := log.Compact(min(flushed, needed), r.cfg.RetainBytes); err != nil {
 			return err
 		}
 		if err := log.Compact(flushed, holdFactor*r.cfg.RetainBytes); err != nil {

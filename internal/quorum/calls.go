@@ -172,6 +172,15 @@ func (n *Node) Compact(ctx context.Context, start, end []byte) error {
 	return f.store.Compact(ctx, start, end)
 }
 
+// Freeing reports whether this node's database is about to give room back by itself.
+func (n *Node) Freeing(ctx context.Context) (bool, error) {
+	f := n.latest().folder
+	if f == nil {
+		return false, ErrNotReady
+	}
+	return f.store.Freeing(ctx)
+}
+
 // HandOver offers leadership to the follower among addrs that has the longest log, if this node leads.
 // It does not wait for the outcome.
 func (n *Node) HandOver(addrs []string) {
@@ -180,20 +189,45 @@ func (n *Node) HandOver(addrs []string) {
 	}
 }
 
-// ShedLog has this node cut the log that its database now covers, and that no node is known to need.
+// ShedLog has this node cut all of the log that it has now. What another node still needs goes once that has it.
 func (n *Node) ShedLog(ctx context.Context) error {
 	r, _, err := n.running()
 	if err != nil {
 		return err
 	}
+	// Sealing comes first: one entry that joined the segment after the flush would keep all of it.
+	sealed, err := call(ctx, r, ErrNotReady, func(finish func(uint64, error)) {
+		r.appends.push(appendJob{hard: r.hard, seal: true, then: func() { finish(r.terms.Last().Index, nil) }})
+	})
+	if err != nil {
+		return err
+	}
 	// As in flush, Raft must know that an entry is applied before it is cut.
-	applied, err := call(ctx, r, ErrNotReady, func(finish func(uint64, error)) { finish(r.applied.Index, nil) })
+	applied, err := r.awaitApplied(ctx, sealed)
 	if err = cmp.Or(err, r.folder.store.Flush(ctx)); err != nil {
 		return err
 	}
 	_, err = call(ctx, r, ErrNotReady, func(finish func(struct{}, error)) {
 		r.noteFlushed(applied)
-		r.appends.push(appendJob{hard: r.hard, shed: true, then: func() { finish(struct{}{}, nil) }})
+		r.shedTo.Store(max(r.shedTo.Load(), applied))
+		r.appends.push(appendJob{hard: r.hard, then: func() {
+			// The log is cut after a job's answer, so it takes the next one to know that it has been.
+			r.appends.push(appendJob{hard: r.hard, then: func() { finish(struct{}{}, nil) }})
+		}})
 	})
 	return err
+}
+
+// awaitApplied returns the last applied index, once that covers what the log still has up to index.
+func (r *replica) awaitApplied(ctx context.Context, index uint64) (uint64, error) {
+	type progress struct{ applied, last uint64 }
+	for {
+		at, err := call(ctx, r, ErrNotReady, func(finish func(progress, error)) { finish(progress{r.applied.Index, r.terms.Last().Index}, nil) })
+		if err != nil || at.applied >= min(index, at.last) {
+			return at.applied, err
+		}
+		if !r.node.sleep(ctx, 1) {
+			return 0, context.Cause(ctx)
+		}
+	}
 }

@@ -73,7 +73,9 @@ func (r *replica) govern() {
 			r.changeRoster(seat.Addr, &pb.QuorumSeat{Addr: seat.Addr, Id: status.Id, Replaces: seat.Replaces})
 		}
 	}
-	r.needed.Store(needed)
+	if was := r.needed.Swap(needed); was < min(needed, r.shedTo.Load()) {
+		r.appends.push(appendJob{hard: r.hard, then: func() {}}) // More can be cut, and no write may come to do it.
+	}
 	r.requireID()
 }
 

@@ -37,6 +37,7 @@ type replica struct {
 	applies queue[*raftpb.Message]
 	workers sync.WaitGroup
 
+	shedTo   atomic.Uint64 // the log is to be cut up to here, whatever RetainBytes says
 	flushed  atomic.Uint64 // the database is durable up to here
 	needed   atomic.Uint64 // every reachable node has the log up to here
 	caughtUp atomic.Bool   // the database has been current once in this session

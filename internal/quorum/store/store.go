@@ -189,5 +189,16 @@ func (s *Store) Compact(ctx context.Context, start, end []byte) error {
 	return db.use(ctx, func(ctx context.Context) error { return db.DB.Compact(ctx, start, end, false) })
 }
 
+// Freeing reports whether room is about to come back with no further write: files are being merged, or await their removal.
+func (s *Store) Freeing(ctx context.Context) (freeing bool, err error) {
+	db := s.live.Load()
+	err = db.use(ctx, func(context.Context) error {
+		m := db.DB.Metrics()
+		freeing = m.Compact.NumInProgress > 0 || m.Table.ObsoleteCount > 0
+		return nil
+	})
+	return freeing, err
+}
+
 // Close ends all reads and closes the database without flushing it.
 func (s *Store) Close() error { return s.live.Load().shut() }

@@ -49,7 +49,7 @@ func (b bare) keep(t *testing.T) (proposals [][]byte) {
 
 // unkept returns the proposals that keep the tallies of the hours before a time.
 func (b bare) unkept(t *testing.T, before int64) (proposals [][]byte) {
-	finals, _, err := keepSome(t.Context(), b.db, b.layout, 0, hourOf(before))
+	finals, _, err := keepSome(t.Context(), b.db, b.layout, 0, hourOf(before), keepStepBytes)
 	for _, final := range must(finals, err) {
 		proposals = append(proposals, final.proposals()...)
 	}

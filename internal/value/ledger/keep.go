@@ -26,7 +26,7 @@ const (
 	keepStepHours = 4 * dayHours
 	// keepStepBlocks is about how many blocks without stored tallies one step sums up.
 	keepStepBlocks = 16
-	// roomPatience is how long a step waits for the room that the steps before it have freed.
+	// roomPatience is how long a step waits for other members' room, once the leader has freed its own.
 	roomPatience = 10 * time.Second
 )
 
@@ -77,16 +77,26 @@ func (s service) keepStep(ctx context.Context, before int64, cursor []byte) (row
 
 // keepFrom keeps as many of the hours in [first, last) as one step has room for, and returns the first that is left.
 func (s service) keepFrom(ctx context.Context, first, last int64, least floor) (next int64, err error) {
+	fitting := func() uint64 { return s.disk.roomAbove(least) / (proposalCopies + 1) }
+	// This comes before the view, which would hold on to the files that the last step has made useless.
+	if fitting() < keepStepBytes {
+		if err := s.machine.sweeper.Load().freeWithin(ctx); err != nil {
+			return first, err
+		}
+	}
 	var finals []*tally
 	err = s.group.View(ctx, func(ctx context.Context, db pebble.Reader) (err error) {
-		finals, next, err = keepSome(ctx, db, s.cfg.layout, first, last)
+		finals, next, err = keepSome(ctx, db, s.cfg.layout, first, last, min(fitting(), keepStepBytes))
 		return err
 	})
 	if err != nil || len(finals) == 0 {
 		return next, err
 	}
-	fitting := func() uint64 { return s.disk.roomAbove(least) / (proposalCopies + 1) }
-	for began := time.Now(); fitting() < finals[0].Size; {
+	fits := func() bool { return fitting() >= finals[0].Size }
+	if err := s.machine.sweeper.Load().settle(ctx, fits); err != nil {
+		return first, err
+	}
+	for began := time.Now(); !fits(); {
 		if time.Since(began) > roomPatience || !wait.Sleep(ctx, diskInterval) {
 			return first, cannotKeep(finals[0].Hour, errors.New("the disks have no room for its tally: grow them, or prune some hours without keeping tallies"))
 		}
@@ -109,7 +119,8 @@ func cannotKeep(hour int64, cause error) error {
 }
 
 // keepSome returns the tallies to keep, in order, for the hours from first to next, which is at most last.
-func keepSome(ctx context.Context, db pebble.Reader, l layout, first, last int64) (finals []*tally, next int64, err error) {
+// It stops once they take over so many bytes.
+func keepSome(ctx context.Context, db pebble.Reader, l layout, first, last int64, most uint64) (finals []*tally, next int64, err error) {
 	stored, err := newTallier(db, l, uplift.Levels{})
 	if err != nil {
 		return nil, first, err
@@ -130,7 +141,7 @@ func keepSome(ctx context.Context, db pebble.Reader, l layout, first, last int64
 			err = t.coverWhole(ctx, heads, from, next)
 		}
 		if found = len(heads) > 0; err == nil {
-			finals, next, err = t.allToKeep(ctx, kept, heads, next)
+			finals, next, err = t.allToKeep(ctx, kept, heads, next, most)
 		}
 		if err != nil {
 			return nil, first, err
@@ -169,11 +180,11 @@ func (t *tallier) withinAStep(first, last int64) (int64, error) {
 	return last, err
 }
 
-// allToKeep takes the heads of the hours before last. It stops short, at next, once it has a step's worth.
-func (t *tallier) allToKeep(ctx context.Context, kept map[int64][]tallyHead, records tallyHeads, last int64) (finals []*tally, next int64, err error) {
+// allToKeep takes the heads of the hours before last. It stops short, at next, once it has over so many bytes.
+func (t *tallier) allToKeep(ctx context.Context, kept map[int64][]tallyHead, records tallyHeads, last int64, most uint64) (finals []*tally, next int64, err error) {
 	var size uint64
 	for _, hour := range slices.Sorted(maps.Keys(records)) {
-		if size > keepStepBytes {
+		if size > most {
 			return finals, hour, nil
 		} else if records[hour].TooLarge {
 			return nil, hour, cannotKeep(hour, errTooLarge)

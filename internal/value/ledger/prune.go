@@ -20,16 +20,30 @@ const (
 // debris is the blocks in [from, to), whose old contents stay on disk until they are compacted.
 type debris struct {
 	from, to uint64
-	copied   bool  // It is one block, and what is kept of it has been written again.
-	emptied  table // If set, it is all of that table instead.
+	copied   bool            // It is one block, and what is kept of it has been written again.
+	keys     pebble.KeyRange // If set, it is these keys of another table instead.
+}
+
+// upTo is the debris of t's keys before a number.
+func (t table) upTo(number uint64) debris {
+	return debris{keys: pebble.KeyRange{Start: t.key(), End: t.key(number)}}
+}
+
+// sumsBefore is the debris of the tallies that go with the records from before a time.
+func sumsBefore(before int64) []debris {
+	hour, five := uint64(hourly.number(before)), uint64(fine.number(before))
+	return []debris{
+		tableTallies.upTo(hour), tableHeads.upTo(hour), tableFiled.upTo(hour), tableDays.upTo(hour + 1), tableFine.upTo(five),
+		{keys: pebble.KeyRange{Start: tableFiled.key(uint64(fine.firstNumber)), End: tableFiled.key(five + 1)}},
+	}
 }
 
 // prune does one step of deleting all that was issued before a time, and returns where to go on.
 // The first step refuses such tokens from then on, since the seen set is about to forget them.
 func (s *store) prune(db pebble.Reader, batch *pebble.Batch, before int64, cursor []byte) (rows int64, next []byte, err error) {
 	if before > s.doomedBefore {
-		err := errors.Join(deleteDays(batch, s.doomedBefore, before), fine.deleteBefore(batch, before), hourly.deleteBefore(batch, before), pruneRuns(db, batch, before))
-		s.doomedBefore = before
+		err := errors.Join(deleteDays(batch, s.doomedBefore, before), fine.deleteBefore(batch, before), hourly.deleteBefore(batch, before), s.pruneRuns(db, batch, before))
+		s.doomedBefore, s.debris = before, append(s.debris, sumsBefore(before)...)
 		if err := errors.Join(err, batch.Set(tableDoomed.key(), encode(&before), nil)); err != nil {
 			return 0, nil, err
 		}

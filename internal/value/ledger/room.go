@@ -27,11 +27,12 @@ type floor func(diskState) uint64
 
 func optionalFloor(d diskState) uint64 { return optionalReserves * d.reserve }
 
-// keepFloor lets kept tallies borrow a quarter of the reserve from the room that their prune began with, since that gives
-// room back. If it does not, because light traffic's tallies are larger than its records, the prune stops there.
+// keepFloor lets kept tallies use the room above the reserve, since they take the place of those that were shed to free it.
+// A prune that began with less may borrow a quarter of the reserve, since it gives room back.
+// If it does not, because light traffic's tallies are larger than its records, it stops there.
 func keepFloor(began uint64) floor {
 	return func(d diskState) uint64 {
-		return max(min(optionalFloor(d), began-min(began, d.reserve/4)), 2*d.ballast)
+		return max(min(d.reserve, began-min(began, d.reserve/4)), 2*d.ballast)
 	}
 }
 

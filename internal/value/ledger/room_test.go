@@ -147,7 +147,7 @@ func TestAStepOfKeepingSumsUpOnlyAFewBlocks(t *testing.T) {
 	}
 	var kept int
 	for next, last := int64(0), hourOf(historyStart)+hours; next < last; {
-		finals, reached, err := keepSome(t.Context(), b.db, b.layout, next, last)
+		finals, reached, err := keepSome(t.Context(), b.db, b.layout, next, last, keepStepBytes)
 		if err != nil || reached <= next || len(finals) > keepStepBlocks {
 			t.Fatalf("a step from hour %d to %d kept %d: %v", next, reached, len(finals), err)
 		}

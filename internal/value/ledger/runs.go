@@ -103,9 +103,12 @@ func deleteRun(batch *pebble.Batch, from uint64) error {
 }
 
 // pruneRuns deletes the parts that may have rows from before a time.
-func pruneRuns(db pebble.Reader, batch *pebble.Batch, before int64) error {
+func (s *store) pruneRuns(db pebble.Reader, batch *pebble.Batch, before int64) error {
 	runs, err := readRuns(db)
 	for _, r := range runs {
+		if r.Oldest < before {
+			s.debris = append(s.debris, debris{keys: pebble.KeyRange{Start: tableSeconds.key(r.From), End: tableSeconds.key(r.From + 1)}})
+		}
 		if r.Newest < before {
 			err = errors.Join(err, deleteRun(batch, r.From))
 		} else if r.Oldest < before {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -41,7 +42,7 @@ func (s *store) shed(batch *pebble.Batch, hoursToo bool) error {
 	}
 	for _, t := range tables {
 		err = errors.Join(err, t.clear(batch))
-		s.debris = append(s.debris, debris{emptied: t})
+		s.debris = append(s.debris, t.upTo(math.MaxUint64))
 	}
 	return err
 }

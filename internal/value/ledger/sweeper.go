@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"context"
-	"math"
 	"slices"
 	"sync"
 
@@ -82,21 +81,40 @@ func (s *sweeper) run() {
 	}
 }
 
-func (s *sweeper) free() error {
+func (s *sweeper) free() error { return s.freeWithin(s.ctx) }
+
+func (s *sweeper) freeWithin(ctx context.Context) error {
 	// A step is noted before it is in the database.
 	_, noted := s.pending()
-	if err := s.node.group.CatchUp(s.ctx); err != nil {
+	if err := s.node.group.CatchUp(ctx); err != nil {
 		return err
 	}
-	if err := s.node.group.ShedLog(s.ctx); err != nil {
+	if err := s.node.group.ShedLog(ctx); err != nil {
 		return err
 	}
 	for _, t := range []table{tableJournal, tableEstimators} { // A prune's checkpoint replaces both.
-		if err := s.node.group.Compact(s.ctx, t.key(), t.end()); err != nil {
+		if err := s.node.group.Compact(ctx, t.key(), t.end()); err != nil {
 			return err
 		}
 	}
 	return s.sweep(noted)
+}
+
+// settle frees all that this node's steps so far have deleted. It returns when the room is back, or when there is enough.
+func (s *sweeper) settle(ctx context.Context, enough func() bool) error {
+	for !enough() {
+		// Each round flushes, which is when pebble removes the files that a reader has let go of.
+		if err := s.freeWithin(ctx); err != nil {
+			return err
+		}
+		if !enough() && !wait.Sleep(ctx, diskInterval) {
+			return context.Cause(ctx)
+		}
+		if freeing, err := s.node.group.Freeing(ctx); !freeing {
+			return err
+		}
+	}
+	return nil
 }
 
 // sweep compacts what is pending of the first so much debris, a file's worth of blocks at a time.
@@ -108,8 +126,8 @@ func (s *sweeper) sweep(upTo int) error {
 	perFile := s.node.cfg.measureDisk().blocksPerFile()
 	var firsts []uint64
 	for _, d := range pending {
-		if d.emptied != 0 {
-			if err := s.node.group.Compact(s.ctx, d.emptied.key(), d.emptied.key(math.MaxUint64)); err != nil {
+		if d.keys.Valid() {
+			if err := s.node.group.Compact(s.ctx, d.keys.Start, d.keys.End); err != nil {
 				return err
 			}
 		}
