@@ -97,8 +97,8 @@ func TestServicesShareAPoolAndOnePlanOrZoneStopsAlone(t *testing.T) {
 			defer op.Close()
 			check(op.StopIn(t.Context(), admin.Author{}, scope))
 			confirmed, err := op.AwaitStopIn(t.Context(), scope, nil)
-			if check(nil, err); scope.Zone != "" && confirmed.GetGates() != 1 || confirmed.GetUnheard() > 0 {
-				t.Errorf("each zone has one healthy gate, and the confirmation is %v", confirmed)
+			if check(nil, err); confirmed.GetGates() != 2 || confirmed.GetUnheard() > 0 {
+				t.Errorf("either of two healthy gates may have the stopped work, and the confirmation is %v", confirmed)
 			}
 			runs, eastCalls := stopped.runs.Load(), calls[0].Load()
 			check(op.Apply(t.Context(), admin.Author{}, []byte(config+"# again\n")))
