@@ -67,8 +67,12 @@ func (c *Chooser) SetCell(now mono.Time, terms *pb.CellTerms) {
 		return
 	}
 	next := &cellView{terms, c.cellAt(now).cuts.renew(terms.Cuts), now.Add(CellTermsLast), now.Add(CellTermsLast)}
-	if old := c.cell.Load(); old != nil && terms.WantsSaved && len(terms.Cuts) == 0 && now < old.formerEnds {
-		next.cuts, next.formerEnds = old.cuts, old.formerEnds
+	if old := c.cell.Load(); terms.WantsSaved && len(terms.Cuts) == 0 {
+		if old == nil {
+			next.cuts = c.cellAt(now).cuts
+		} else if now < old.formerEnds {
+			next.cuts, next.formerEnds = old.cuts, old.formerEnds
+		}
 	}
 	c.cell.Store(next)
 }
@@ -83,13 +87,11 @@ func (v *cellView) cutoff(endpoint string) *pb.CellCutoff {
 	return nil
 }
 
-var noCell cellView
-
 func (c *Chooser) cellAt(now mono.Time) *cellView {
 	if v := c.cell.Load(); v != nil && now < v.expires {
 		return v
 	}
-	return &noCell
+	return &c.view.Load().noCell
 }
 
 // cutsOf visits the cuts of a plan on an endpoint.
