@@ -3,6 +3,8 @@ package dispatch
 import (
 	"testing"
 	"time"
+
+	"github.com/lanternfeed/ebb/internal/base/knownbug"
 )
 
 func TestOnlyAClientWhoseOrderQueuedForLongIsToldOfCongestion(t *testing.T) {
@@ -17,4 +19,17 @@ func TestOnlyAClientWhoseOrderQueuedForLongIsToldOfCongestion(t *testing.T) {
 			t.Errorf("%+v: the client was told %v", c, r.about(1))
 		}
 	}
+}
+
+// This is expected to fail: journal/bugs/bug-distant-relay-ends-all-plans.md.
+func TestADistantRelayIsNotTakenForACrowdedOne(t *testing.T) {
+	const orders = 10
+	r := newRig(t)
+	for id := range uint64(orders) {
+		o := r.order(on("model"))
+		o.Sent, o.Cutoff, o.AskOnly = int64(r.time.Add(-24*ms)), int64(r.time.Add(56*ms)), true
+		r.send(id+1, o, nil)
+		r.wait(time.Second)
+	}
+	knownbug.Shows(t, r.about(orders).GetCongestionNs() > 0, "a steady round trip to an idle relay is taken for a queue")
 }

@@ -9,3 +9,5 @@
 **Fix:** Such a redirect fails the plan, and the library never sees it. Following it through the stage was rejected: the agent cannot know that the address is the same model's. A plan that is always redirected so is never served until it calls the final path.
 
 **Tests:** `TestARedirectStaysInItsStageOrFailsThePlan`.
+
+**The model's own address:** The proxy does know that one, so it takes it out of an extra call's `Location`, which leaves the redirect inside the stage. `TestARedirectToTheBackendsOwnAddressStaysBehindTheProxy` shows it.

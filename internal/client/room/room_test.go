@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/knownbug"
 	"github.com/lanternfeed/ebb/internal/client/room"
 	"github.com/lanternfeed/ebb/internal/client/room/roomtest"
 )
@@ -42,4 +43,10 @@ func TestFewPlansStartOnlyToLoseTheirPlace(t *testing.T) {
 	if o.Wasted > 0.33 || o.Enhanced < 0.07 {
 		t.Errorf("got %+v", o)
 	}
+}
+
+// This is expected to fail: journal/bugs/bug-long-plans-get-little-room.md.
+func TestAServiceWithNoLimitKeepsItsLongPlans(t *testing.T) {
+	o := roomtest.Service{PerSecond: 100, Processes: 1, Places: 1000, Plan: 300 * time.Millisecond}.Run(1, newRoom)
+	knownbug.Shows(t, o.Enhanced < 1.0/3, "only risking a limit could show that there is none")
 }
