@@ -1,4 +1,4 @@
-# With threads, a read that a plan makes for baseline too failed baseline (partly open)
+# With threads, a read that a plan makes for baseline too can fail baseline (open)
 
 **Found by:** A tester, which is a model.
 
@@ -6,12 +6,9 @@
 
 **Cause:** The read is on the plan's own thread, and the service passes its exception on.
 
-**Fix:** Such a plan makes the same calls into Ebb as one that shares nothing, but its stack differs. Before Ebb gives a read an error, it looks for a caller that has an `except` clause and holds an unset `Future` or `Event`, in a variable or a variable's field. The read is then [treated as a shielded one](bug-shared-read-fails-baseline.md): it is made, the plan fails, and the plan's starts are rationed. It also stops waiting for its turn within 5 ms of a thread's waiting on that object. A turn that comes within 5 ms costs no look.
+**Why it is open:** Such a plan makes the same calls into Ebb as one that shares nothing, and baseline waits on an object that Ebb never sees. Only making every refused read would help, which ends the store's limit. The service must run the fill with `contextvars.Context().run`, as a Go service must [detach its context](bug-detached-fill-fails-baseline.md).
 
-Errors that Ebb gives a plan are marked. If a baseline raises one, or an error caused by one, all of that plan's later reads count as shared, until the process next connects to its agent.
+**Tests:** `test_a_read_on_a_plans_own_thread_gives_baseline_no_error_of_ebbs` is expected to fail.
 
-**Rejected:** Making every refused read, which ends the store's limit. Making every read under an `except`, since tracing and retry wrappers would have most plans rationed. Running baseline again, which repeats its side effects. An error that `except Exception` does not catch, which leaves the waiters hanging.
-
-**Still open:** Where threads share a read by other means, such as a queue, the requests that wait for the first refused read still fail. Nothing tells that plan from one that shares nothing until then.
-
-**Tests:** `test_a_read_on_a_plans_own_thread_gives_baseline_no_error_of_ebbs`, `test_a_baseline_that_follows_a_plans_thread_does_not_wait_for_a_frozen_agent` and `test_a_refused_read_that_nobody_can_share_is_not_made`. `test_a_read_that_threads_share_through_a_queue_gives_baseline_no_error` is expected to fail for the first request, and passes for the second.
+**Tried, and undone:** Looking up the plan's stack for a caller that has an `except` clause and holds an unset `Event` or `Future`, and then treating the read as shared. The code is `bench/patches/single-flights-by-the-stack.patch`.
+A new tester, also a model, broke it twice. A service's shutdown flag passed for a shared read, so ended plans read on and took baseline's connections: 4,808 of 5,684 and 417 of 3,044 requests failed, against none before. Under gevent the search itself raised `TypeError`. That is worse than this bug. `test_a_refused_read_that_nobody_can_share_is_not_made` has such a flag.

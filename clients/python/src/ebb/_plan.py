@@ -7,7 +7,7 @@ from contextvars import ContextVar
 from typing import Any, NamedTuple, TypeVar
 from urllib.parse import quote
 
-from . import _cpu, _flights, _wire
+from . import _cpu, _wire
 from ._greenlets import cpu_time
 from ._hand import Hand, in_hand
 from ._session import Session
@@ -98,7 +98,6 @@ class Scope:
             yield ident
         except Exception as error:
             self.run.blame(error)
-            self.run.ration.sign(error)
             raise
         finally:
             hand.open_steps -= 1
@@ -136,7 +135,7 @@ class Scope:
 
     @contextmanager
     def local(self, stage: str) -> Iterator[None]:
-        with self.step(even_late=self.run.time_left() > 0 or self.may_serve_baseline()) as ident:
+        with self.step(even_late=self.may_serve_baseline()) as ident:
             fields = _wire.integer(self.id) + _wire.integer(_wire.LOCAL_STAGE) + _wire.text(stage)
             self.run.session.send(_wire.frame(_wire.WORK, ident, fields))
             with self._reported(ident, lambda: cpu_time() - self.paused_cpu):
@@ -187,16 +186,13 @@ class Scope:
                 run.exchanges.discard(exchange)
                 run.session.listeners.pop(ident, None)
 
-    def may_be_shared(self) -> bool:
-        """Reports whether the present work's result or error can leave the plan. It is slow, so ask it last."""
-        return self.run.ration.reaches_baseline or in_hand.get(self.hand).may_be_shared() or bool(_flights.being_led())
-
     def may_serve_baseline(self) -> bool:
         """Reports whether the present work must get no error of Ebb's, since baseline may be waiting for it."""
-        return (in_hand.get(self.hand).is_background() and not self.run.time_left()) or self.may_be_shared()
+        hand = in_hand.get(self.hand)
+        return hand.may_be_shared() or (hand.is_background() and not self.run.time_left())
 
     def should_pause(self) -> bool:
-        if not self.run.time_left() and not self.may_be_shared():
+        if not self.run.time_left() and not in_hand.get(self.hand).may_be_shared():
             raise PlanEnded
         return time.monotonic() >= self._slice_ends
 

@@ -7,9 +7,8 @@ import time
 from collections.abc import Callable, Mapping
 from typing import Generic, NamedTuple, TypeVar
 
-from . import _jobs, _tasks, _wire
+from . import _wire
 from ._plan import Run, Scope, current
-from ._ration import note_failed_baseline
 from ._read import BaselineReads, baseline_reads
 from ._session import Session
 from ._types import Explanation, PlanError, Request, Result
@@ -114,8 +113,6 @@ class Race(Generic[T, P]):
         try:
             run.check()
             run.ration.admit()
-            _tasks.watch()
-            _jobs.watch(current)
             self._context.run(self.launch, scope, self._plans[name], lambda value: self._values.update({run: value}))
         except (PlanError, LookupError, RuntimeError, MemoryError) as error:  # such as a limit on threads
             scope.returned(error)
@@ -123,12 +120,11 @@ class Race(Generic[T, P]):
     def __enter__(self) -> None:
         self._outer = baseline_reads.set(self._reads)
 
-    def __exit__(self, kind: type[BaseException] | None, error: BaseException | None, *_: object) -> None:
+    def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
         self._baseline_done = time.monotonic()
         if kind is not GeneratorExit:  # A coroutine that is collected has left its context.
             baseline_reads.reset(self._outer)
         if kind is not None:
-            note_failed_baseline(error)
             self._end(_wire.BASELINE_FAILED, 0)
 
     def time_left(self) -> float:

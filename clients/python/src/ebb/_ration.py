@@ -3,8 +3,6 @@
 from ._types import PlanError
 
 _AT_FIRST, _STARTS_FOR_ONE = 5.0, 100
-_SIGNED = "_ebb_ration"
-_MOST_WRAPPERS = 8
 
 
 class Ration:
@@ -12,11 +10,6 @@ class Ration:
 
     def __init__(self) -> None:
         self._left = _AT_FIRST
-        self.reaches_baseline = False  # whether a baseline has raised an error that Ebb gave the plan
-
-    def sign(self, error: BaseException) -> None:
-        if isinstance(error, PlanError):
-            vars(error).setdefault(_SIGNED, self)
 
     def admit(self) -> None:
         self._left = min(self._left + 1 / _STARTS_FOR_ONE, _AT_FIRST)
@@ -25,13 +18,3 @@ class Ration:
 
     def spend(self) -> None:
         self._left = max(self._left - 1, 0)
-
-
-def note_failed_baseline(error: BaseException | None) -> None:
-    """If the error was first a plan's, that plan shares its work in a way that Ebb had not seen."""
-    for _ in range(_MOST_WRAPPERS):
-        if error is None:
-            return
-        if ration := vars(error).get(_SIGNED):
-            ration.reaches_baseline = True
-        error = error.__cause__ or error.__context__

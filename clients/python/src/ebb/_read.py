@@ -69,12 +69,13 @@ class Read(contextlib.ExitStack):
             self._wake()
 
     def begin(self) -> None:
+        if self._turn and not self._hand.may_be_shared():
+            self._turn.take()
+            return
         try:
             if self._turn:
                 self._turn.take()
         except PlanError as cause:
-            if not self._scope.may_be_shared():
-                raise
             error = PlanError(f"ebb: a read that baseline may share had no turn, and was made without one: {cause}")
             self.__exit__(PlanError, error, None)
             if not self._hand.baseline_waits():

@@ -14,7 +14,7 @@ import weakref
 from collections.abc import Callable, Iterator, Mapping
 from typing import Any, Concatenate, ParamSpec, TypeVar
 
-from . import _cpu, _flights, _greenlets, _wire, _workers
+from . import _cpu, _greenlets, _wire, _workers
 from ._channel import Channel, Method
 from ._plan import Exchange, Metadata, Part, Scope, current, scope_for
 from ._race import Race
@@ -27,8 +27,6 @@ from .outcomes._guest import PerProcess, start, will_fork_unsafely
 
 T = TypeVar("T")
 P = ParamSpec("P")
-
-_LOOK_EVERY = 0.005  # seconds
 
 
 class Client:
@@ -189,7 +187,7 @@ def _run_in(scope: Scope, code: Callable[[], None]) -> BaseException | None:
     return failure
 
 
-def _await(scope: Scope, exchange: Exchange, signal: Signal, timeout: float | None = None) -> bool:
+def _await(scope: Scope, exchange: Exchange, signal: Signal, timeout: float | None = None) -> None:
     session = scope.run.session
     session.flush()
     while session.unsent and session.alive and scope.run.time_left():  # Only a plan's thread waits for room.
@@ -197,17 +195,7 @@ def _await(scope: Scope, exchange: Exchange, signal: Signal, timeout: float | No
         writable.register(session.fd, select.POLLOUT)
         writable.poll(LINGER * 1000)
         session.flush()
-    return signal.wait(exchange.time_left(timeout))
-
-
-def _await_turn(scope: Scope, exchange: Exchange, signal: Signal) -> None:
-    """Gives up once another thread waits for the read, since that may be baseline's."""
-    if _await(scope, exchange, signal, _LOOK_EVERY):
-        return
-    flights = _flights.being_led()
-    while scope.run.time_left() and not _flights.has_waiters(flights):
-        if signal.wait(exchange.time_left(_LOOK_EVERY if flights else None)):
-            return
+    signal.wait(exchange.time_left(timeout))
 
 
 class _Method(Method):
@@ -300,7 +288,7 @@ def read(store: str) -> Iterator[None]:
             why = "ebb: waiting for a turn would block the event loop, so use `async with ebb.aio.read`"
             turn.refusal = PlanError(why)
         elif turn:
-            _await_turn(scope, turn.exchange, signal)
+            _await(scope, turn.exchange, signal)
         reading.begin()
         yield
 
