@@ -13,6 +13,7 @@ import subprocess
 import sys
 import threading
 import time
+import types
 
 import grpc
 import pytest
@@ -945,3 +946,26 @@ def test_a_draining_agent_sees_the_process_until_it_closes_though_its_loop_has_e
     assert not select.select([agent.conn], [], [], 0.05)[0]
     asyncio.run(client.close())
     assert agent.conn.recv(1) == b""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/bug-timed-out-queued-job-served-in-part.md")
+def test_a_plan_that_gives_up_on_a_queued_job_is_unfinished(agent, client, meanwhile):
+    def plan():
+        with concurrent.futures.ThreadPoolExecutor(1) as jobs:
+            jobs.submit((given_up := threading.Event()).wait)
+            job = jobs.submit(contextvars.copy_context().run, a_step_on_a_thread)
+            with contextlib.suppress(concurrent.futures.TimeoutError):
+                job.result(0)
+            job.cancel()
+            given_up.set()
+
+    assert unfinished_steps(agent, client, meanwhile, plan)[0] == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/bug-uwsgi-wait-for-agent-hangs-workers.md")
+def test_waiting_for_the_agent_leaves_no_thread_before_uwsgis_fork(agent, monkeypatch):
+    monkeypatch.setitem(sys.modules, "uwsgi", types.SimpleNamespace(worker_id=lambda: 0))
+    earlier = set(threading.enumerate())
+    with ebb.Client(agent.address) as client:
+        client.wait_for_agent(0)
+        assert set(threading.enumerate()) <= earlier

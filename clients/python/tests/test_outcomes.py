@@ -388,3 +388,15 @@ def test_certificates_are_read_again_when_they_change(tmp_path_factory):
         shutil.copytree(renewed, own, dirs_exist_ok=True)
         recorder.record("t", 1)
         assert recorder.close(PATIENCE)
+
+
+def test_a_spool_file_that_has_vanished_is_only_missing_under_gevent_too(tmp_path, monkeypatch):
+    def close_as_gevent_does(fd, close=os.close):
+        if fd < 0:
+            raise ValueError("file descriptor cannot be a negative integer")
+        close(fd)
+
+    monkeypatch.setattr(os, "close", close_as_gevent_does)
+    for _ in range(2):
+        with pytest.raises(FileNotFoundError):
+            _folder.File(str(tmp_path / "gone"))

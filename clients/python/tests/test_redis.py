@@ -364,3 +364,12 @@ def test_both_clients_may_start_from_one_list_of_nodes(compare, cluster, dynamic
     connect = functools.partial(redis.RedisCluster, startup_nodes=nodes, dynamic_startup_nodes=dynamic)
     in_baseline, in_plan, whole = compare(connect, calls)
     assert whole and in_plan != in_baseline
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/bug-async-cluster-pipeline-fails-every-plan.md")
+def test_a_plan_may_enter_an_asyncio_clusters_pipeline(compare, cluster):
+    async def calls(store):
+        async with store.pipeline() as batch:
+            return await batch.get("x").execute()
+
+    assert compare(lambda: redis.asyncio.RedisCluster(**cluster), calls) == ([None], [None], True)

@@ -75,8 +75,10 @@ class File:
             os.unlink(self.path)
 
     def close(self) -> None:
-        with contextlib.suppress(OSError):
-            os.close(self._fd)
+        fd, self._fd = self._fd, -1
+        if fd >= 0:
+            with contextlib.suppress(OSError):
+                os.close(fd)
         _open.get().pop(os.path.basename(self.path), None)
 
 
