@@ -6,7 +6,6 @@ import enum
 import itertools
 import multiprocessing
 import os
-import queue
 import select
 import socket
 import subprocess
@@ -969,3 +968,26 @@ def test_waiting_for_the_agent_leaves_no_thread_before_uwsgis_fork(agent, monkey
     with ebb.Client(agent.address) as client:
         client.wait_for_agent(0)
         assert set(threading.enumerate()) <= earlier
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/bug-run-in-executor-served-in-part.md")
+def test_a_plan_that_ignores_a_job_of_its_loops_executor_is_unfinished(agent, meanwhile):
+    async def plan():
+        loop = asyncio.get_running_loop()
+        await asyncio.wait([loop.run_in_executor(None, contextvars.copy_context().run, a_step_on_a_thread)])
+
+    def play():
+        request = agent.start_plan()
+        _, returned = agent.expect(_wire.RETURN)
+        agent.result(request, "failed")
+        return returned.integer()
+
+    async def main():
+        async with ebb.aio.Client(agent.address) as client:
+            await asyncio.to_thread(agent.accept)
+            await client.wait_for_agent(PATIENCE)
+            played = meanwhile(play)
+            await client.do(ebb.Request(), lambda: asyncio.wrap_future(played), {"heavy": plan})
+            return played.result()
+
+    assert asyncio.run(main()) == 1

@@ -366,7 +366,7 @@ def test_both_clients_may_start_from_one_list_of_nodes(compare, cluster, dynamic
     assert whole and in_plan != in_baseline
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/bug-async-cluster-pipeline-fails-every-plan.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug-async-cluster-pipeline-fails-every-plan.md")
 def test_a_plan_may_enter_an_asyncio_clusters_pipeline(compare, cluster):
     async def calls(store):
         async with store.pipeline() as batch:

@@ -7,7 +7,7 @@ import time
 from collections.abc import Callable, Mapping
 from typing import Generic, NamedTuple, TypeVar
 
-from . import _wire
+from . import _jobs, _tasks, _wire
 from ._plan import Run, Scope, current
 from ._read import BaselineReads, baseline_reads
 from ._session import Session
@@ -113,6 +113,8 @@ class Race(Generic[T, P]):
         try:
             run.check()
             run.ration.admit()
+            _tasks.watch()
+            _jobs.watch(current)
             self._context.run(self.launch, scope, self._plans[name], lambda value: self._values.update({run: value}))
         except (PlanError, LookupError, RuntimeError, MemoryError) as error:  # such as a limit on threads
             scope.returned(error)

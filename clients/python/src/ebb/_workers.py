@@ -1,5 +1,6 @@
 """Threads for plans. Unlike an executor's, they never queue work, survive a fork, and do not delay the exit."""
 
+import contextlib
 import contextvars
 import functools
 import queue
@@ -38,9 +39,6 @@ class Signal:
     def set(self) -> None:
         self._wakes.put(None)
 
-    def wait(self, timeout: float) -> bool:
-        try:
+    def wait(self, timeout: float) -> None:
+        with contextlib.suppress(queue.Empty):
             self._wakes.get(timeout=timeout)
-        except queue.Empty:
-            return False
-        return True

@@ -229,9 +229,9 @@ class _Race(Race[T, Callable[[], Awaitable[T]]]):
     _unwanted: tuple[asyncio.Task[None], ...] = ()
     _baseline_runs = True
 
-    def __exit__(self, kind: type[BaseException] | None, error: BaseException | None, *_: object) -> None:
+    def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
         self._baseline_runs = False
-        super().__exit__(kind, error)
+        super().__exit__(kind)
         if kind is not GeneratorExit:  # Then the loop may have closed.
             for task in self._unwanted:
                 task.cancel()
