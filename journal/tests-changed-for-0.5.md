@@ -55,3 +55,19 @@ A reviewer, which is a model and wrote none of the changes, read each change to 
 | sdk, python-client | Some correct plans now get baseline: after a redirect to another host, or a slower call beside others with timeouts. | Costs of fixes for purity. |
 | stores, zones, clusters | go-redis must be 9.24.1. From 32 zones on, a zone's limit is 0% or 100%. An import cannot pass 1,024 keys. | Narrower limits, which are stated. |
 | security | The front sends away a caller whose certificate has lapsed. | [The manual was wrong](bugs/bug-lapsed-certificate-ends-baseline.md). |
+
+## Later changes
+
+Another reviewer, which is a model and wrote none of them, read the changes to existing Go and Python tests in `git diff 40d23deb e9e96396`. It ran nothing.
+
+| Test | Verdict | Why |
+|---|---|---|
+| `TestAGateThatWasGivenNoCPULeavesItToANeighborInAnotherCgroup`, and the same for a session | Narrower | They now unset `GOMAXPROCS`, and keep the limit of 0.15. Where it was set above 1, they also tested a gate with more threads than its one core. A test should not depend on its environment, but the commit does not show that this case was wrong to require. |
+| `TestEveryFieldOfAPlansBelongingsIsCarried` | As strict for the old fields, but no longer of every field | It leaves out two new ones: a plan's `cuts`, and `cuts_across`. They take force on arrival, so they cannot be compared in place. The tests that it points to check that such a cut survives, and its victim, but not its limit, strikes or rest. |
+| `test_a_plan_that_ignores_what_its_own_thread_or_loop_has_got_is_unfinished` | One case rightly replaced | That plan joined its thread and dropped the result, which Ebb cannot tell from using it. It is still served, as docs/guarantees.md says. Five cases must now pass, where two were expected to fail. |
+| `TestServicesShareAPoolAndOnePlanOrZoneStopsAlone` | Rightly changed, and stricter | Asking only the zone's own gate [was the bug](bugs/bug-zone-stop-misses-borrowed-replicas.md). It now requires both gates, for a plan's stop too. |
+| `TestAnImportDropsTheCutsThatCellsHaveMade` | Rightly replaced | It showed [a bug that is fixed](bugs/bug-import-drops-cells-cut.md). `TestTheLeaderKeepsTheCutsThatCellsHaveMade` requires the exact cut after an import, a failover, a move and a rollback. It reads the terms, where the old one read status. |
+| `TestAZonesStopHearsFromTheGatesThatServeItsClientsElsewhere`, `test_a_read_on_a_plans_own_thread_gives_baseline_no_error_of_ebbs` | Stricter | They were expected to fail, and must now pass. The first requires the exact number of unheard gates. |
+| `TestABackendThatIsFullBelowItsSlotsRefusesNoBaseline` | Stricter | Its skip for HTTP/1 had kept HTTP/2 from running. Each must now show the limit. |
+| Six tests of `policy`, one of `gate` and one of `proxy` | As strict | The same conditions, through `knownbug.Shows`. One case of `TestQuietPeriodsJudgeABaselineWithTwoSpeeds` now skips where it passed, and still fails on a false alarm. |
+| `TestWorkOfAnUnknownPlanHoldsUpEveryStopAndAWarmUpOnlyTheWhole`, `TestAStepOfKeepingSumsUpOnlyAFewBlocks` and the ledger's helper `unkept` | As strict | Only a signature changed. |
