@@ -1,0 +1,40 @@
+package ledger
+
+import (
+	"crypto/sha256"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/base/knownbug"
+	"github.com/lanternfeed/ebb/internal/value/ledger/block"
+	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// This is expected to fail: journal/bugs/bug-restart-between-restores-keeps-older-estimates.md.
+func TestALedgerMadeAnewTakesANewerBackupsEstimatesAfterARestart(t *testing.T) {
+	t.Parallel()
+	lost, anew, source := newCluster(t, 1), newCluster(t, 1), newSource(1)
+	lost.send(source.entries(20, time.Now()))
+	for minute := range 30 { // It has learned for longer.
+		must(lost.hosts[0].node.group.Propose(patient(t), new(block.Block).AppendTo(commandAppend.with(uint64(time.Duration(1+minute)*time.Minute), nil))))
+	}
+	restore := func(age time.Duration) bool {
+		anew.send(source.entries(20, time.Now()))
+		lost.send(source.entries(200, time.Now()))
+		saved := must(lost.hosts[0].node.machine.savedEstimators())
+		sum := sha256.Sum256(saved)
+		return must(anew.client.RestoreParts(patient(t), func(give func(*ebbv1.ScanPart, *block.Block) error) error {
+			return errors.Join(
+				give(&ebbv1.ScanPart{Part: &ebbv1.ScanPart_Head{Head: anew.hosts[0].node.Info()}}, new(block.Block)),
+				give(&ebbv1.ScanPart{Part: &ebbv1.ScanPart_Estimators{Estimators: &ebbv1.EstimatorsPiece{Data: saved}}}, new(block.Block)),
+				give(&ebbv1.ScanPart{Part: &ebbv1.ScanPart_End{End: &ebbv1.ScanEnd{EstimatorsSha256: sum[:], Newest: time.Now().Add(-age).Unix()}}}, new(block.Block)))
+		})).EstimatesRestored
+	}
+	if !restore(time.Hour) {
+		t.Fatal("it did not take the first backup's estimates")
+	}
+	anew.powerOff(0)
+	anew.start(0)
+	knownbug.Shows(t, !restore(30*time.Minute), "only the leader's memory says that the ledger is still young")
+}
