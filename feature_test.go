@@ -10,7 +10,6 @@ import (
 
 	"github.com/lanternfeed/ebb"
 	"github.com/lanternfeed/ebb/internal/base/slowtest"
-	"github.com/lanternfeed/ebb/internal/value/token"
 )
 
 func TestAClusterLearnsWhichRequestsAPlanHelps(t *testing.T) {
@@ -28,6 +27,7 @@ func TestAClusterLearnsWhichRequestsAPlanHelps(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 
+	signer := c.signer()
 	var preferred, passedOver atomic.Bool
 	request := func(device string, slow bool, noise float64) {
 		res, _ := ebb.Do(ctx, client, ebb.Request{Features: []ebb.Feature{ebb.Category("device", device)}},
@@ -38,7 +38,7 @@ func TestAClusterLearnsWhichRequestsAPlanHelps(t *testing.T) {
 				return 0, nil
 			},
 			ebb.Plans[float64]{"better": func(context.Context) (float64, error) { return map[string]float64{"tv": 4}[device], nil }})
-		if a, err := token.Parse(res.Token); err == nil {
+		if a, err := signer.Verify(res.Token); err == nil {
 			preferred.CompareAndSwap(false, device == "tv" && a.Features.Predicted() > 1.5)
 			passedOver.CompareAndSwap(false, device == "phone" && a.Features.Predicted() < 0.5)
 		}

@@ -4,6 +4,7 @@ package main
 
 import (
 	"context"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
@@ -388,10 +389,19 @@ func TestARollingUpgradeUnderLoadFailsNoRequestAndLosesNoRecord(t *testing.T) {
 			awaitMore(t, "acknowledged records", &records.count, 100)
 			awaitMore(t, "enhanced replies", &front.enhanced, 20)
 		}
+		for begun := time.Now(); isReadable(*front.token.Load()); time.Sleep(10 * time.Millisecond) {
+			if time.Since(begun) > time.Minute {
+				t.Fatal("tokens are not encrypted after the upgrade")
+			}
+		}
+		awaitMore(t, "acknowledged records of encrypted tokens", &records.count, 100)
 		requireATrueStop(t, cluster, model, front)
 		records.requireAllIn(cluster)
 	})
 }
+
+// isReadable reports whether a token shows flags, as every plain one does.
+func isReadable(signed string) bool { return must(base64.RawURLEncoding.DecodeString(signed))[1] != 0 }
 
 func TestInARollingUpgradeAnOldNodeCanCopyButNotRebuild(t *testing.T) {
 	previous, all := previousVersion(t), newMachines(t, 3)

@@ -148,8 +148,13 @@ func (c *Client) granted(now mono.Time, g *ebbv1.PeerGrant) (time.Duration, bool
 	if g.GetUnixMs() != 0 {
 		c.cfg.Chooser.SetClock(now, g.GetUnixMs())
 	}
-	if key, old := g.GetKey(), c.signer.Load(); len(key) > 0 && (old == nil || !old.HasKey(key)) {
-		c.signer.Store(token.NewSigner(key))
+	signer := c.signer.Load()
+	if key := g.GetKey(); len(key) > 0 && (signer == nil || !signer.HasKey(key)) {
+		signer = token.NewSigner(key)
+	}
+	if signer != nil {
+		signer.SetSealing(g.GetSealTokens())
+		c.signer.Store(signer)
 	}
 	renewed, gatesChanged := c.lease.Apply(now, g)
 	if c.unpublished = c.unpublished || gatesChanged; renewed {

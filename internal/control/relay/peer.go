@@ -192,6 +192,7 @@ func (r *Relay) tell(p *peer, renewal *ebbv1.Renewal) (err error) {
 		p.cluster, grant.Cluster = id, id.String()
 	}
 	grant.NoLedger = !p.gate && r.noLedger.Load()
+	grant.SealTokens = !p.gate && (r.ledger == nil || r.ledger.OpensSealed())
 	if err = p.conn.SendProto(peerwire.Grant, grant); err != nil {
 		p.conn.Close() // The core now believes that the peer has what this held.
 	}

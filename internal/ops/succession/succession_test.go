@@ -49,6 +49,11 @@ func (s single) token(ctx context.Context) string {
 	return signer.Issue(token.Assignment{Issued: time.Now().Unix(), Plan: "heavy", Probability: 0.5, SampleRate: 1}, "ann")
 }
 
+// user returns the hash of the user in the cluster's tokens.
+func (s single) user(ctx context.Context) uint64 {
+	return must(token.NewSigner(must(s.inService(ctx)).GetKey()).Verify(s.token(ctx))).User
+}
+
 func (s single) record(ctx context.Context, token string) pb.EntryStatus {
 	return must(s.server.Ledger().Append(ctx, []*pb.LedgerEntry{{Token: token, Outcome: new(1.0)}}))[0]
 }
@@ -73,6 +78,7 @@ func TestAllThatAClusterHoldsSurvivesItsImportAndARestart(t *testing.T) {
 			must(from.admin.Stop(ctx, admin.Author{Who: "ann", Why: "p99"}))
 			must(0, from.admin.Inherit(ctx, &pb.InheritRequest{Withdrawals: []*pb.SavedWithdrawal{{Segment: "rich", Plan: "heavy", Version: "v7"}}}))
 			answered, waiting := from.token(ctx), from.token(ctx)
+			user := from.user(ctx)
 			from.record(ctx, answered)
 
 			got := must(run(ctx, Import{Into: to.Cluster, Timeout: time.Minute}, from))
@@ -87,7 +93,7 @@ func TestAllThatAClusterHoldsSurvivesItsImportAndARestart(t *testing.T) {
 			if first, second := to.record(ctx, answered), to.record(ctx, waiting); first != pb.EntryStatus_ENTRY_STATUS_DUPLICATE || second != pb.EntryStatus_ENTRY_STATUS_RECORDED {
 				t.Errorf("the source's tokens get %v and %v", first, second)
 			}
-			if before, after := must(token.Parse(waiting)).User, must(token.Parse(to.token(ctx))).User; before != after {
+			if before, after := user, to.user(ctx); before != after {
 				t.Errorf("the user %x has become %x", before, after)
 			}
 		})
@@ -137,13 +143,13 @@ func TestUsersKeepTheirHashesIfEachRoleHadItsOwnFolder(t *testing.T) {
 	t.Parallel()
 	ctx, from, to, apart := t.Context(), start(t, t.TempDir()), start(t, t.TempDir()), t.TempDir()
 	must(to.admin.Apply(ctx, admin.Author{}, []byte(testConfig)))
-	issued := from.token(ctx)
-	from.record(ctx, issued)
+	user := from.user(ctx)
+	from.record(ctx, from.token(ctx))
 	must(0, errors.Join(from.server.Close(), os.Rename(filepath.Join(from.dir, "ledger"), filepath.Join(apart, "ledger"))))
 	for _, dir := range []string{apart, from.dir} {
 		must(Import{Into: to.Cluster, Timeout: time.Minute}.FromFolder(ctx, dir))
 	}
-	if got, want := must(token.Parse(to.token(ctx))).User, must(token.Parse(issued)).User; got != want {
+	if got, want := to.user(ctx), user; got != want {
 		t.Errorf("the user %x has become %x", want, got)
 	}
 }

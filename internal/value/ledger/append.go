@@ -58,7 +58,7 @@ func (s service) append(ctx context.Context, request *ebbv1.AppendRequest) (*ebb
 			}
 		}
 	}
-	return &ebbv1.AppendResponse{Statuses: statuses}, nil
+	return &ebbv1.AppendResponse{Statuses: statuses, OpensSealed: s.versions.openSealed()}, nil
 }
 
 func (s service) learnKey(ctx context.Context, key []byte) error {

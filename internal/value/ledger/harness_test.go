@@ -262,7 +262,7 @@ func (s *source) entries(n int, issued time.Time) (entries []*ebbv1.LedgerEntry)
 		r := s.world.Request(&upliftest.Drift(0)[i%3]).Record
 		r.Issued = issued.Unix()
 		signed := s.signer.Issue(r.Assignment, "user")
-		r.Assignment = must(token.Parse(signed))
+		r.Assignment = must(s.signer.Verify(signed))
 		s.want[r.ID] = r
 		for range 1 + i%7/6 {
 			if entries = append(entries, &ebbv1.LedgerEntry{Token: signed}); r.HasOutcome {

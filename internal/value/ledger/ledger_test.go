@@ -231,7 +231,7 @@ func TestRolesLimitWhoMayDoWhat(t *testing.T) {
 		_, err = client.Prune(ctx, time.Unix(1, 0), func(uint64) {})
 		try("prune", err)
 		var rows block.Block
-		rows.Add(&uplift.Record{Assignment: must(token.Parse(issue(testKey, 0)))})
+		rows.Add(&uplift.Record{Assignment: must(token.NewSigner(testKey).Verify(issue(testKey, 0)))})
 		_, err = client.RestoreParts(ctx, func(give func(*ebbv1.ScanPart, *block.Block) error) error { return give(new(ebbv1.ScanPart), &rows) })
 		if (err == nil) != (c.role == transport.Operator) {
 			t.Errorf("%s, adding rows: %v", c.role, err)

@@ -138,7 +138,7 @@ func (n *Node) info(m *meta) *ebbv1.LedgerInfo {
 		Rows: uint64(m.Counts.Rows), Assignments: uint64(m.Counts.Assignments), Outcomes: uint64(m.Counts.Outcomes),
 		PrunedBefore: m.PrunedBefore, HorizonSeconds: int64(n.cfg.Horizon / time.Second), Leader: n.leadership().IsSelf,
 		DiskUsedBytes: disk.used, DiskFreeBytes: disk.free, Full: disk.full, LastCommand: uint32(commandForget),
-		BeingRead: n.scans.Load() > 0, ReserveSpent: disk.spent(), NextBlock: m.Blocks,
+		BeingRead: n.scans.Load() > 0, ReserveSpent: disk.spent(), NextBlock: m.Blocks, OpensSealed: true,
 	}
 	info.Group, info.Voters, info.Held = n.group.History(), n.group.Voters(), n.group.Claim().Former
 	info.FoundedAs = n.group.Claim().ID.Ledger.Name

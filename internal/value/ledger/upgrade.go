@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -21,6 +22,7 @@ type versions struct {
 	old      bool
 	newSince time.Time // Since when none has been seen to be old, if all have been seen to be new.
 	allNew   bool
+	plain    bool // Some member cannot read encrypted tokens.
 }
 
 // hear takes the members' answers, or none if this node does not lead.
@@ -28,6 +30,7 @@ func (v *versions) hear(members []*ebbv1.LedgerNode) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.asked, v.old, v.allNew = len(members) > 0, false, len(members) > 0
+	v.plain = slices.ContainsFunc(members, func(m *ebbv1.LedgerNode) bool { return !m.Info.GetOpensSealed() && m.Info != nil })
 	for _, m := range members {
 		if m.Info.GetLastCommand() < uint32(commandForget) {
 			v.allNew, v.old = false, v.old || m.Info != nil
@@ -45,6 +48,13 @@ func (v *versions) someOld() bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	return v.old || !v.asked
+}
+
+// openSealed takes a silent member for a new one, so that a dead node does not expose tokens.
+func (v *versions) openSealed() bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return !v.plain
 }
 
 // allNewFor is negative unless every member has just said that it is new.

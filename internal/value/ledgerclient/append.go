@@ -120,6 +120,9 @@ func (c *Client) Append(ctx context.Context, entries []*ebbv1.LedgerEntry) ([]eb
 	return statuses, nil
 }
 
+// OpensSealed is false only if the ledger's last answer was that some of its nodes cannot read encrypted tokens.
+func (c *Client) OpensSealed() bool { return !c.plainOnly.Load() }
+
 // appendDoubted sends entries again with the cluster's present key.
 func (c *Client) appendDoubted(ctx context.Context, doubted []*ebbv1.LedgerEntry) ([]ebbv1.EntryStatus, error) {
 	current, err := c.cfg.AskKey(ctx)
@@ -142,6 +145,7 @@ func (c *Client) append(ctx context.Context, key []byte, awaitKey bool, entries 
 		if err != nil {
 			return nil, err
 		}
+		c.plainOnly.Store(!response.OpensSealed)
 		if len(response.Statuses) != len(request.Entries) {
 			return nil, fmt.Errorf("the ledger answered %d of %d entries", len(response.Statuses), len(request.Entries))
 		}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
@@ -57,6 +58,8 @@ type Config struct {
 type Client struct {
 	cfg   Config
 	guard *identity.Guard
+
+	plainOnly atomic.Bool // the opposite of OpensSealed
 
 	mu     sync.Mutex
 	addrs  []string

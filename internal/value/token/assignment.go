@@ -1,4 +1,4 @@
-// Package token turns an assignment into a short signed string and back.
+// Package token turns an assignment into a short encrypted string and back.
 //
 // A reply carries the token to wherever its outcome is measured. The token holds all that the
 // ledger needs, so nothing is stored or looked up on the request path.

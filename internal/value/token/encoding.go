@@ -8,7 +8,7 @@ import (
 	"math"
 )
 
-// A token is unpadded URL-safe base64 of these little-endian fields:
+// A token is unpadded URL-safe base64. A plain one, from which a sealed one is made, has these little-endian fields:
 //
 //	format 1, flags 1, source 8, issued 4, user 6, hint 4, level 2, probability 4, shift 2,
 //	sample rate 4 (only if under 1), seq varint, three names with a length byte each,
@@ -24,9 +24,10 @@ const (
 	markSize    = 4
 	macSize     = 12
 	refusedSize = 10
-	maxRaw      = fixedSize + 4 + binary.MaxVarintLen64 + 3*(1+MaxName) + macSize
+	maxPlain    = fixedSize + 4 + binary.MaxVarintLen64 + 3*(1+MaxName) + macSize
+	maxRaw      = maxPlain - macSize + sealingSize
 
-	// MaxLen is the length of the longest token. With short names a token has about 90 characters.
+	// MaxLen is the length of the longest token. With short names a token has about 160 characters.
 	MaxLen = (maxRaw*8 + 5) / 6
 )
 
@@ -206,12 +207,19 @@ func parseBody(b []byte) (Assignment, error) {
 	return a, nil
 }
 
-// Parse reads a token without checking its signature, for tools that hold no key.
-func Parse(s string) (Assignment, error) {
+// Outside is what a token shows to those who hold no key.
+type Outside struct {
+	ID     ID
+	Issued int64
+}
+
+// Parse reads the outside of a token, and does not check that it is genuine.
+func Parse(s string) (Outside, error) {
 	var buf [maxRaw]byte
 	body, _, err := split(buf[:], s)
 	if err != nil {
-		return Assignment{}, err
+		return Outside{}, err
 	}
-	return parseBody(body)
+	a, err := parseBody(body)
+	return Outside{a.ID, a.Issued}, err
 }

@@ -4,8 +4,6 @@ import (
 	"strings"
 	"testing"
 	"unicode/utf8"
-
-	"github.com/lanternfeed/ebb/internal/base/knownbug"
 )
 
 func TestLongServedVersionsStayApart(t *testing.T) {
@@ -22,10 +20,4 @@ func TestLongServedVersionsStayApart(t *testing.T) {
 			recorded[got.Served] = true
 		}
 	}
-}
-
-// This is expected to fail: journal/bugs/bug-token-reveals-its-request.md.
-func TestATokenRevealsNothingOfItsRequest(t *testing.T) {
-	read, _ := Parse(NewSigner([]byte("key")).Issue(Assignment{Segment: "likely_to_leave", Hint: 0.5, SampleRate: 1}, "user"))
-	knownbug.Shows(t, read.Segment == "likely_to_leave" || read.Hint == 0.5, "its holder can read its segment and hint with no key")
 }

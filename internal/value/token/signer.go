@@ -38,6 +38,8 @@ func (id ID) Compare(other ID) int {
 type Signer struct {
 	key     []byte
 	mark    [markSize]byte // tells an altered token from one under another key
+	sealer  sealer
+	plain   atomic.Bool
 	source  uint64
 	scratch stripe.Set[scratch]
 	seq     atomic.Uint64 // the end of the last block taken
@@ -50,6 +52,8 @@ type scratch struct {
 	mark  [markSize]byte
 	seq   uint64 // the last one issued here
 	raw   [maxRaw]byte
+	body  [maxRaw]byte // before it is sealed, or once it is opened
+	nonce nonce
 	sum   [sha256.Size]byte
 	text  [MaxLen]byte
 }
@@ -79,8 +83,11 @@ func NewSigner(key []byte) *Signer {
 	_, _ = rand.Read(source[:]) // Never fails.
 	source[7] >>= 1             // Exports give it as a signed integer.
 	mac := hmac.New(sha256.New, key)
-	return &Signer{key: slices.Clone(key), mark: [markSize]byte(mac.Sum(nil)), source: le.Uint64(source[:])}
+	return &Signer{key: slices.Clone(key), mark: [markSize]byte(mac.Sum(nil)), sealer: newSealer(key), source: le.Uint64(source[:])}
 }
+
+// SetSealing says whether tokens are encrypted, as they are at first. A ledger of 0.4 reads only plain ones.
+func (s *Signer) SetSealing(on bool) { s.plain.Store(!on) }
 
 // lock returns scratch space, which the caller must unlock.
 func (s *Signer) lock() *stripe.Stripe[scratch] {
@@ -106,23 +113,25 @@ func (s *Signer) Issue(a Assignment, user string) string {
 	w.seq++
 	a.ID = ID{Source: s.source, Seq: w.seq}
 	a.User = le.Uint64(w.hash(w.users, append(append(w.raw[:0], userDomain), user...)))
-	return w.token(&a)
+	return s.token(w, &a)
 }
 
 // Sign returns the token for a exactly as given, or "" if a fails [Assignment.Check].
 func (s *Signer) Sign(a Assignment) string {
 	held := s.lock()
 	defer held.Unlock()
-	w := &held.Value
-	return w.token(&a)
+	return s.token(&held.Value, &a)
 }
 
-func (w *scratch) token(a *Assignment) string {
+func (s *Signer) token(w *scratch, a *Assignment) string {
 	if a.Check() != nil {
 		return ""
 	}
+	if !s.plain.Load() {
+		return string(text.AppendEncode(w.text[:0], s.sealer.seal(w, a)))
+	}
 	body := appendBody(w.raw[:0], a)
-	if len(body)+markSize+macSize <= maxRaw { // Only a Seq that no Signer reaches leaves no room.
+	if len(body)+markSize+macSize <= maxPlain { // Only a Seq that no Signer reaches leaves no room.
 		body = append(body, w.mark[:]...)
 		body[1] |= flagMarked
 	}
@@ -139,11 +148,14 @@ func (s *Signer) Verify(token string) (Assignment, error) {
 	if err != nil {
 		return Assignment{}, err
 	}
+	if a, ok := s.sealer.open(w, w.raw[:len(body)+len(mac)]); ok {
+		return a, nil
+	}
 	if hmac.Equal(mac, w.sign(body)) {
 		return parseBody(body)
 	}
 	a, err := parseBody(body)
-	if err != nil || bytes.HasSuffix(body, s.mark[:]) {
+	if err != nil || bytes.HasSuffix(body, s.mark[:]) || s.sealer.marks(body) {
 		return Assignment{}, ErrForged
 	}
 	return Assignment{Issued: a.Issued}, ErrForeign

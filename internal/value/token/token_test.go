@@ -30,19 +30,28 @@ func TestTokensAreShortURLSafeAndExact(t *testing.T) {
 	if second.Plan != typical.Plan || second.Refused.Plan != "deep" || second.SampleRate != 0.5 {
 		t.Errorf("a second choice is %+v", second)
 	}
-	for limit, want := range map[int]token.Assignment{96: typical, 112: second, token.MaxLen: largest} {
-		s := token.NewSigner(key).Sign(want)
-		if got, err := token.NewSigner(key).Verify(s); err != nil || got != want {
-			t.Errorf("got %+v, %v; want %+v", got, err, want)
-		}
-		if len(s) > limit || url.QueryEscape(s) != s {
-			t.Errorf("%q is over %d characters, or not URL-safe", s, limit)
+	for signer, limits := range map[*token.Signer]map[int]token.Assignment{
+		plainSigner():        {96: typical, 112: second, maxLenOf04: largest},
+		token.NewSigner(key): {168: typical, 196: second, token.MaxLen: largest},
+	} {
+		for limit, want := range limits {
+			s := signer.Sign(want)
+			if got, err := token.NewSigner(key).Verify(s); err != nil || got != want {
+				t.Errorf("got %+v, %v; want %+v", got, err, want)
+			}
+			if len(s) > limit || url.QueryEscape(s) != s {
+				t.Errorf("%q is over %d characters, or not URL-safe", s, limit)
+			}
 		}
 	}
 }
 
 func TestAnyChangeIsRefused(t *testing.T) {
-	signer := token.NewSigner(key)
+	t.Run("plain", func(t *testing.T) { refusesAnyChange(t, plainSigner()) })
+	t.Run("sealed", func(t *testing.T) { refusesAnyChange(t, token.NewSigner(key)) })
+}
+
+func refusesAnyChange(t *testing.T, signer *token.Signer) {
 	s := signer.Sign(typical)
 	for i := range s {
 		for _, c := range "AB_" {
@@ -68,7 +77,7 @@ func TestAnyChangeIsRefused(t *testing.T) {
 
 func TestIssueNumbersAssignmentsAndHidesTheUser(t *testing.T) {
 	issue := func(s *token.Signer, user string) token.Assignment {
-		a, err := token.Parse(s.Issue(typical, user))
+		a, err := s.Verify(s.Issue(typical, user))
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -113,9 +122,11 @@ func TestLevelIsNearTheGeometricMean(t *testing.T) {
 func FuzzParse(f *testing.F) {
 	signer := token.NewSigner(key)
 	f.Add(signer.Sign(typical))
+	f.Add(plainSigner().Sign(typical))
 	f.Add(strings.Repeat("A", token.MaxLen))
 	f.Fuzz(func(t *testing.T, s string) {
-		a, err := token.Parse(s)
+		_, _ = signer.Verify(s)
+		a, err := token.ParseWhole(s)
 		if err != nil {
 			return
 		}
@@ -168,8 +179,8 @@ func TestASuccessorHashesUsersAlikeAndSignsApart(t *testing.T) {
 	first, second, third := bytes.Repeat([]byte{1}, 32), bytes.Repeat([]byte{2}, 32), bytes.Repeat([]byte{3}, 32)
 	earlier, heir := token.NewSigner(first), token.Succeed(token.Succeed(first, second), third)
 	issued := token.NewSigner(heir).Issue(typical, "ann")
-	before, _ := token.Parse(earlier.Issue(typical, "ann"))
-	if after, _ := token.Parse(issued); after.User != before.User || !bytes.Equal(token.Succeed(first, heir), heir) {
+	before, _ := earlier.Verify(earlier.Issue(typical, "ann"))
+	if after, _ := token.NewSigner(heir).Verify(issued); before.User == 0 || after.User != before.User || !bytes.Equal(token.Succeed(first, heir), heir) {
 		t.Errorf("the user %x has become %x, or a second import changes the key", before.User, after.User)
 	}
 	if _, err := earlier.Verify(issued); !errors.Is(err, token.ErrForeign) {
@@ -203,7 +214,7 @@ func TestAControlNamesEachPlanThatSharesIt(t *testing.T) {
 			t.Fatal("no room for", d)
 		}
 	}
-	got, err := token.Parse(token.NewSigner(key).Sign(a))
+	got, err := token.NewSigner(key).Verify(token.NewSigner(key).Sign(a))
 	want := []token.Draw{{Plan: "deep", Probability: 0.5}, {Plan: "heavy", Version: long, Probability: 0.75}}
 	if draws := slices.Collect(got.Draws()); err != nil || got != a || !slices.Equal(draws, want) {
 		t.Errorf("got %+v with %v, %v", got, draws, err)

@@ -404,6 +404,8 @@ type PeerGrant struct {
 	Relax bool `protobuf:"varint,8,opt,name=relax,proto3" json:"relax,omitempty"`
 	// To a client: the relay's last call of the ledger failed.
 	NoLedger bool `protobuf:"varint,9,opt,name=no_ledger,json=noLedger,proto3" json:"no_ledger,omitempty"`
+	// To a client: encrypt tokens. It is unset while the relay or a ledger node is of 0.4, whose ledger cannot read them.
+	SealTokens bool `protobuf:"varint,80,opt,name=seal_tokens,json=sealTokens,proto3" json:"seal_tokens,omitempty"`
 	// The id of the relay's cluster, once it knows that, and again if it learns more of it.
 	Cluster string `protobuf:"bytes,15,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	// The relay and the peer state different zones.
@@ -501,6 +503,13 @@ func (x *PeerGrant) GetRelax() bool {
 func (x *PeerGrant) GetNoLedger() bool {
 	if x != nil {
 		return x.NoLedger
+	}
+	return false
+}
+
+func (x *PeerGrant) GetSealTokens() bool {
+	if x != nil {
+		return x.SealTokens
 	}
 	return false
 }
@@ -2718,7 +2727,7 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x18\n" +
 	"\arequest\x18\x03 \x01(\x04R\arequest\x12\x17\n" +
-	"\alife_ns\x18\x04 \x01(\x03R\x06lifeNs\"\xcc\x02\n" +
+	"\alife_ns\x18\x04 \x01(\x03R\x06lifeNs\"\xed\x02\n" +
 	"\tPeerGrant\x12(\n" +
 	"\x05offer\x18\x01 \x01(\v2\x12.ebb.v1.LeaseOfferR\x05offer\x12\x14\n" +
 	"\x05terms\x18\x02 \x01(\fR\x05terms\x12\x10\n" +
@@ -2728,7 +2737,9 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\aunix_ms\x18\x06 \x01(\x03R\x06unixMs\x12\x1a\n" +
 	"\bsequence\x18\a \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05relax\x18\b \x01(\bR\x05relax\x12\x1b\n" +
-	"\tno_ledger\x18\t \x01(\bR\bnoLedger\x12\x18\n" +
+	"\tno_ledger\x18\t \x01(\bR\bnoLedger\x12\x1f\n" +
+	"\vseal_tokens\x18P \x01(\bR\n" +
+	"sealTokens\x12\x18\n" +
 	"\acluster\x18\x0f \x01(\tR\acluster\x12\x10\n" +
 	"\x03far\x18\x1e \x01(\bR\x03far\"\xdc\x06\n" +
 	"\tGateClaim\x12\x12\n" +

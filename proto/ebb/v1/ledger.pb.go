@@ -466,7 +466,9 @@ func (x *AppendRequest) GetAwaitKey() bool {
 type AppendResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each entry, in order.
-	Statuses      []EntryStatus `protobuf:"varint,1,rep,packed,name=statuses,proto3,enum=ebb.v1.EntryStatus" json:"statuses,omitempty"`
+	Statuses []EntryStatus `protobuf:"varint,1,rep,packed,name=statuses,proto3,enum=ebb.v1.EntryStatus" json:"statuses,omitempty"`
+	// No member is known to be unable to read encrypted tokens.
+	OpensSealed   bool `protobuf:"varint,80,opt,name=opens_sealed,json=opensSealed,proto3" json:"opens_sealed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -506,6 +508,13 @@ func (x *AppendResponse) GetStatuses() []EntryStatus {
 		return x.Statuses
 	}
 	return nil
+}
+
+func (x *AppendResponse) GetOpensSealed() bool {
+	if x != nil {
+		return x.OpensSealed
+	}
+	return false
 }
 
 type EstimateRequest struct {
@@ -1988,7 +1997,9 @@ type LedgerInfo struct {
 	// The number of the first block that is not sealed yet.
 	NextBlock uint64 `protobuf:"varint,30,opt,name=next_block,json=nextBlock,proto3" json:"next_block,omitempty"`
 	// The group's first id, which an override does not change. Version 0.4 gives none.
-	FoundedAs     uint64 `protobuf:"fixed64,70,opt,name=founded_as,json=foundedAs,proto3" json:"founded_as,omitempty"`
+	FoundedAs uint64 `protobuf:"fixed64,70,opt,name=founded_as,json=foundedAs,proto3" json:"founded_as,omitempty"`
+	// This node reads encrypted tokens. Version 0.4 does not.
+	OpensSealed   bool `protobuf:"varint,80,opt,name=opens_sealed,json=opensSealed,proto3" json:"opens_sealed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2170,6 +2181,13 @@ func (x *LedgerInfo) GetFoundedAs() uint64 {
 	return 0
 }
 
+func (x *LedgerInfo) GetOpensSealed() bool {
+	if x != nil {
+		return x.OpensSealed
+	}
+	return false
+}
+
 type LedgerNodes struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Nodes         []*LedgerNode          `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
@@ -2296,9 +2314,10 @@ const file_ebb_v1_ledger_proto_rawDesc = "" +
 	"\rAppendRequest\x12-\n" +
 	"\aentries\x18\x01 \x03(\v2\x13.ebb.v1.LedgerEntryR\aentries\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1b\n" +
-	"\tawait_key\x18\x03 \x01(\bR\bawaitKey\"A\n" +
+	"\tawait_key\x18\x03 \x01(\bR\bawaitKey\"d\n" +
 	"\x0eAppendResponse\x12/\n" +
-	"\bstatuses\x18\x01 \x03(\x0e2\x13.ebb.v1.EntryStatusR\bstatuses\"b\n" +
+	"\bstatuses\x18\x01 \x03(\x0e2\x13.ebb.v1.EntryStatusR\bstatuses\x12!\n" +
+	"\fopens_sealed\x18P \x01(\bR\vopensSealed\"b\n" +
 	"\x0fEstimateRequest\x12&\n" +
 	"\x0fmissing_is_zero\x18\x01 \x01(\bR\rmissingIsZero\x12'\n" +
 	"\x04uses\x18\n" +
@@ -2427,7 +2446,7 @@ const file_ebb_v1_ledger_proto_rawDesc = "" +
 	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12\x16\n" +
 	"\x06before\x18\x03 \x01(\x03R\x06before\"\x17\n" +
-	"\x15DescribeLedgerRequest\"\x99\x05\n" +
+	"\x15DescribeLedgerRequest\"\xbc\x05\n" +
 	"\n" +
 	"LedgerInfo\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12 \n" +
@@ -2455,7 +2474,8 @@ const file_ebb_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"next_block\x18\x1e \x01(\x04R\tnextBlock\x12\x1d\n" +
 	"\n" +
-	"founded_as\x18F \x01(\x06R\tfoundedAsB\f\n" +
+	"founded_as\x18F \x01(\x06R\tfoundedAs\x12!\n" +
+	"\fopens_sealed\x18P \x01(\bR\vopensSealedB\f\n" +
 	"\n" +
 	"_days_left\"7\n" +
 	"\vLedgerNodes\x12(\n" +
