@@ -16,6 +16,6 @@ The ledger's leader says with each answer whether a member is of 0.4, and relays
 
 **What remains:** With names of over about 360 bytes in all, a token passes the 594 characters that a recorder of 0.4 takes. `UPGRADING.md` has the step.
 
-**Cost:** A typical token has 162 characters and had 92. On one core of a busy Xeon VM, `Issue` takes 866 ns and took 581, and `Verify` 558 against 397 (one run each of `go test ./internal/value/token -run xx -bench . -cpu 1`).
+**Cost:** A typical token has 156 characters and had 95. On one core of a busy Xeon VM, `Issue` takes 866 ns and took 581, and `Verify` 558 against 397 (one run each of `go test ./internal/value/token -run xx -bench . -cpu 1`).
 
 **Tests:** `TestATokenRevealsNothingOfItsRequest`, `TestATokensLengthDoesNotTellShortSegmentsApart`, `TestTheTokenOfAReplyIsEncryptedAndRecorded`, and `TestARollingUpgradeUnderLoadFailsNoRequestAndLosesNoRecord`, which runs today's SDK against servers of 0.4.

@@ -27,7 +27,7 @@ const (
 	maxPlain    = fixedSize + 4 + binary.MaxVarintLen64 + 3*(1+MaxName) + macSize
 	maxRaw      = maxPlain - macSize + sealingSize
 
-	// MaxLen is the length of the longest token. With short names a token has about 160 characters.
+	// MaxLen is the length of the longest token. With short names a token has about 156 characters.
 	MaxLen = (maxRaw*8 + 5) / 6
 )
 
