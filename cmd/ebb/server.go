@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"os"
 	"runtime"
 	"slices"
 	"strings"
@@ -81,6 +82,9 @@ func (c *serverCmd) Run(ctx context.Context, out *console) error {
 		return badInput(err)
 	}
 	defer runtime.KeepAlive(make([]byte, heapFloor))
+	if cfg.Ledger && os.Getenv("GOGC") == "" {
+		defer paceCollector(ctx, ledgerPace)()
+	}
 	// The routes come later, so that a bad address is refused before any data is touched.
 	routes := http.NewServeMux()
 	web, webListener, err := c.transport().HTTPServer(c.HTTP, routes)

@@ -134,7 +134,7 @@ func (c *labSimCmd) Run(ctx context.Context, out *console) error {
 			hosts += o.Scenario.Defaults(o.Shape).Hosts
 		}
 		useHugePages(min(hosts, mostHugeHosts) * heapPerHost)
-		defer paceCollector(ctx)()
+		defer paceCollector(ctx, simPace)()
 	}
 	if len(all) > 1 {
 		return tabulate(ctx, out, all, c.Out)

@@ -143,7 +143,7 @@ func (e *Error) Error() string {
 
 // Parse reads a configuration. An empty one is valid. Each fault found is an
 // [*Error], and several are joined.
-func Parse(data []byte) (*Config, error) { return parse(data, strictly) }
+func Parse(data []byte) (*Config, error) { return parse(data, strictly, (*checker).namedCells) }
 
 // A reading is how much a text is forgiven.
 type reading int
@@ -156,7 +156,8 @@ const (
 	byNumber // Also, a name that looks like a number is that number, so 01 and 1 are one pool.
 )
 
-func parse(data []byte, how reading) (*Config, error) {
+// parse also checks the given limits, which a stored text may be older than.
+func parse(data []byte, how reading, limits ...func(*checker, *Config)) (*Config, error) {
 	if len(data) > MaxBytes {
 		return nil, &Error{Line: 1, Problem: fmt.Sprintf("the configuration is %d bytes, and the limit is %d", len(data), MaxBytes)}
 	}
@@ -169,6 +170,9 @@ func parse(data []byte, how reading) (*Config, error) {
 	}
 	c := checker{root: root, how: how}
 	cfg := c.config(&f)
+	for _, check := range limits {
+		check(&c, cfg)
+	}
 	if len(c.faults) > 0 {
 		return nil, errors.Join(c.faults...)
 	}

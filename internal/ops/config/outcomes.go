@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/lanternfeed/ebb/internal/value/token"
+	"github.com/lanternfeed/ebb/internal/value/uplift"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -50,6 +51,18 @@ func (c *Config) OutcomeUses() *pb.OutcomeUses {
 		}
 	}
 	return all
+}
+
+// namedCells counts the segments that are not listed as one.
+func (c *checker) namedCells(cfg *Config) {
+	pairs := map[[2]string]bool{}
+	for _, use := range cfg.OutcomeUses().Uses {
+		pairs[[2]string{use.Plan, use.Outcome}] = true
+	}
+	if segments := len(cfg.Segments) + 1; len(pairs)*segments > uplift.MaxNamedCells {
+		c.fail(path{"plans"}, "%d guardrails and rank_by outcomes in each of %d segments are %d estimates, and the ledger keeps %d: use fewer of either",
+			len(pairs), segments, len(pairs)*segments, uplift.MaxNamedCells)
+	}
 }
 
 func (c *checker) outcomes(at path, listed map[string]outcomeFile) (all []Outcome) {

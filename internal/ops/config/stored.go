@@ -22,7 +22,7 @@ func Stored(data []byte) []byte {
 // release has accepted, with the meaning that it had then.
 func Load(data []byte) (cfg *Config, err error) {
 	if text, marked := bytes.CutSuffix(data, []byte(standardMark)); marked {
-		if cfg, err = Parse(text); err == nil {
+		if cfg, err = parse(text, strictly); err == nil {
 			cfg.Digest = ^cfg.Digest // With no mark, the same text means something else.
 		}
 		return cfg, err

@@ -33,6 +33,8 @@ func (e *estimators) observe(at time.Duration, rows *block.Block, counted func(t
 	if at == 0 || e.zero == nil {
 		return nil
 	}
+	e.shareMemory()
+	defer e.keepInBounds()
 	return rows.Each(func(r *uplift.Record) error {
 		// While notices are lost, the requests that have a named outcome are no fair sample for any other outcome.
 		if r.First = r.First && r.Name == ""; r.Name == "" {
@@ -73,14 +75,16 @@ const strayMark, namedMark = "stray outcomes\n", "named outcomes\n"
 
 var errShortEstimators = errors.New("the saved estimators are cut short")
 
-func (e *estimators) encode() ([]byte, error) {
+func (e *estimators) encode() ([]byte, error) { return e.encodeWith(e.kept()) }
+
+func (e *estimators) encodeWith(named []*followed) ([]byte, error) {
 	unknown, err1 := e.unknown.MarshalBinary()
 	zero, err2 := e.zero.MarshalBinary()
 	saved, err := bytes.NewBuffer(slices.Concat(be.AppendUint64(nil, uint64(len(unknown))), unknown, zero)), errors.Join(err1, err2)
 	if e.strays.At != 0 {
 		err = errors.Join(err, appendPart(saved, strayMark, &e.strays))
 	}
-	if named := slices.Concat(e.named, e.shelved); len(named) > 0 {
+	if len(named) > 0 {
 		err = errors.Join(err, appendPart(saved, namedMark, &named))
 	}
 	return saved.Bytes(), err

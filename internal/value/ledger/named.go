@@ -20,6 +20,8 @@ type followed struct {
 	Plans     map[string]bool
 	Estimator *uplift.Estimator
 	Early     early
+	// Apart says that a checkpoint has a blank in the estimator's place, which has a key of its own.
+	Apart bool
 }
 
 // A reading is an outcome, and how it is understood.
@@ -78,7 +80,7 @@ func toFollow(uses *ebbv1.OutcomeUses) (all []*followed) {
 
 // follow keeps what has been learned of the outcomes that are still wanted, and shelves the others.
 func (e *estimators) follow(wanted []*followed) {
-	known, room := slices.Concat(e.named, e.shelved), max(len(e.named)+len(e.shelved)-len(wanted), leastShelved)
+	known, room := e.kept(), max(len(e.named)+len(e.shelved)-len(wanted), leastShelved)
 	e.byPlan = map[string][]*followed{}
 	for _, f := range wanted {
 		if was := findFollowed(known, f.Outcome); was != nil {
@@ -93,12 +95,22 @@ func (e *estimators) follow(wanted []*followed) {
 	known = slices.DeleteFunc(known, func(f *followed) bool { return findFollowed(wanted, f.Outcome) != nil })
 	e.named, e.shelved = wanted, nil
 	for _, f := range known[:min(len(known), room)] {
-		e.shelved = append(e.shelved, &followed{Outcome: f.Outcome, Estimator: f.Estimator})
+		e.shelved = append(e.shelved, &followed{Outcome: f.Outcome, Estimator: f.Estimator, Apart: f.Apart})
 	}
 }
 
 // Past leastShelved, estimators are shelved only as far as that takes no more memory than before.
 const leastShelved = 8
+
+// ranks reports whether the outcome is more than a guardrail.
+func (f *followed) ranks() bool {
+	for _, ranks := range f.Plans {
+		if ranks {
+			return true
+		}
+	}
+	return false
+}
 
 func isShelved(f *followed) bool { return len(f.Plans) == 0 }
 
@@ -122,7 +134,7 @@ func (m *machine) namedEstimator(outcome reading) *uplift.Estimator {
 func (m *machine) useNamed(all *ebbv1.Estimates, uses *ebbv1.OutcomeUses) {
 	for _, f := range toFollow(uses) {
 		estimator := m.namedEstimator(f.Outcome)
-		if slices.Contains(slices.Collect(maps.Values(f.Plans)), true) {
+		if f.ranks() {
 			rankBy(all, estimator.Estimates(), func(plan string) bool { return f.Plans[spelling.Key(plan)] })
 		}
 		tolerated := map[string]float64{}

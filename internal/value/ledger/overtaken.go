@@ -58,6 +58,7 @@ func (s *store) observeOvertaken(db pebble.Reader, at time.Duration, notices *bl
 		}
 	}
 	notices.Rows = kept
+	s.estimators.shareMemory()
 	return notices.Each(func(r *uplift.Record) error {
 		s.estimators.strays.Held.release(r.ID, func(outcome uplift.Record) { s.estimators.zero.Observe(at, &outcome) })
 		r.First = true

@@ -35,7 +35,7 @@ func readScraps(db pebble.Reader, l layout) *scraps {
 	if getIfPresent(db, tableThinned.key(), decode(&st.thinned)) != nil {
 		st.thinned = st.meta.Blocks
 	}
-	if get(db, tableEstimators.key(), st.estimators.decode) != nil {
+	if st.estimators.load(db) != nil {
 		st.estimators = estimators{}
 	}
 	_ = tableKeys.each(db, tableKeys.key(), func(_, key []byte) error {

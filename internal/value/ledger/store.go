@@ -107,7 +107,7 @@ func load(db pebble.Reader, l layout, e estimators) (*store, error) {
 		getIfPresent(db, tableTallied.key(), decode(&s.tallied)), getIfPresent(db, tableThinned.key(), decode(&s.thinned)),
 		getIfPresent(db, tableFineReach.key(), decode(&s.fine)), getIfPresent(db, sideKey(), decode(&s.sideEntries)))
 	if e.zero != nil {
-		err = errors.Join(err, getIfPresent(db, tableEstimators.key(), s.estimators.decode))
+		err = errors.Join(err, s.estimators.load(db))
 	}
 	if err != nil {
 		return nil, err
@@ -275,9 +275,7 @@ func writeBlock(batch *pebble.Batch, number uint64, b *block.Block) error {
 }
 
 func (s *store) checkpoint(batch *pebble.Batch) error {
-	saved, err := s.estimators.encode()
-	err = errors.Join(err, s.seal(batch), s.seen.save(batch, s.meta.Format),
-		batch.Set(tableEstimators.key(), saved, nil), tableJournal.clear(batch))
+	err := errors.Join(s.seal(batch), s.seen.save(batch, s.meta.Format), s.estimators.save(batch), tableJournal.clear(batch))
 	s.meta.CheckpointBlocks, s.meta.CheckpointEntries, s.sideEntries = s.meta.Blocks, s.meta.Entries, 0
 	return err
 }

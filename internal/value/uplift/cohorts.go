@@ -10,8 +10,6 @@ import (
 
 const (
 	cohortSeconds = int64(stretch / time.Second)
-	// maxCohorts is reached only if tokens' dates jump about.
-	maxCohorts = 128
 	// delayClasses cover a week. The first is under 2 s, and each two after it double the delay.
 	delayClasses = 38
 	// Delays are known once the last doubling of the wait has added under this share of the outcomes.
@@ -81,7 +79,7 @@ func (c *cohorts) clone() cohorts {
 }
 
 // add takes a randomized record, and the outcome that baseline predicts for it.
-func (c *cohorts) add(now time.Duration, r *Record, predicted float64, missingIsZero bool) {
+func (c *cohorts) add(now time.Duration, r *Record, predicted float64, missingIsZero bool, detail int) {
 	own := c.find(r.Issued)
 	// A named outcome is never the first news of its request, though it may come before the notice.
 	ahead := r.Name != "" && len(c.List) > 0 && r.Issued > c.List[len(c.List)-1].To
@@ -89,7 +87,7 @@ func (c *cohorts) add(now time.Duration, r *Record, predicted float64, missingIs
 		return
 	} else if own == nil {
 		c.Usual.learn(now, c.List)
-		c.age(now)
+		c.age(now, detail)
 		c.List = append(c.List, cohort{From: r.Issued, To: r.Issued, Opened: now, Closed: now, ByReplies: true})
 		own = &c.List[len(c.List)-1]
 	}
@@ -130,24 +128,39 @@ func (c *cohorts) find(issued int64) *cohort {
 	return nil
 }
 
-func (c *cohorts) age(now time.Duration) {
+// age leaves room for one more cohort.
+func (c *cohorts) age(now time.Duration, detail int) {
 	kept := c.List[:0]
-	for i, next := range c.List {
+	for _, next := range c.List {
 		switch last := len(kept) - 1; {
-		case now-next.Closed > memory || len(c.List)-i >= maxCohorts:
-		case last >= 0 && next.ByReplies == kept[last].ByReplies && next.From > kept[last].To && float64(next.To-kept[last].From) <= (now-next.Closed).Seconds()/3:
-			kept[last].To, kept[last].Closed = next.To, next.Closed
-			kept[last].Score.join(&next.Score)
-			kept[last].Everyone.join(&next.Everyone)
-			kept[last].Outcomes += next.Outcomes
-			for class, a := range next.Arrived {
-				kept[last].file(class, a)
-			}
+		case now-next.Closed > memory:
+		case last >= 0 && next.follows(&kept[last]) && float64(next.To-kept[last].From) <= (now-next.Closed).Seconds()/3:
+			kept[last].join(&next)
 		default:
 			kept = append(kept, next)
 		}
 	}
-	c.List = kept
+	c.List = makeRoom(kept, detail, func(older, newer *cohort) float64 {
+		if !newer.follows(older) {
+			return math.Inf(1)
+		}
+		return coarseness(time.Duration(newer.To-older.From)*time.Second, now-newer.Closed)
+	}, (*cohort).join)
+}
+
+// follows reports whether c can be joined to an older cohort.
+func (c *cohort) follows(older *cohort) bool {
+	return c.ByReplies == older.ByReplies && c.From > older.To
+}
+
+func (c *cohort) join(next *cohort) {
+	c.To, c.Closed = next.To, next.Closed
+	c.Score.join(&next.Score)
+	c.Everyone.join(&next.Everyone)
+	c.Outcomes += next.Outcomes
+	for class, a := range next.Arrived {
+		c.file(class, a)
+	}
 }
 
 var delayEdges = func() (edges [delayClasses + 1]time.Duration) {

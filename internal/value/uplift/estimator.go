@@ -35,6 +35,9 @@ type Estimator struct {
 	learner learner.Learner
 	// recent must be cleared whenever an entry leaves one of those maps.
 	recent *[recentCells]*running
+	// These are not saved; see ShareMemory.
+	crowd int
+	bare  bool
 }
 
 // New returns an Estimator that counts an assignment with no outcome as zero, or leaves it out.
@@ -86,10 +89,14 @@ func (e *Estimator) Observe(now time.Duration, record *Record) {
 			if r.HasOutcome {
 				r.Outcome = w.tameOutcome(&r, record.Outcome, in.predicted, in.usual)
 			}
-			cell.history.at(e.now, r.HasOutcome).observe(&r, counts, in.predicted, in.delay)
+			if e.bare {
+				*cell.history = nil
+			} else {
+				cell.history.at(e.now, r.HasOutcome, e.detail()).observe(&r, counts, in.predicted, in.delay)
+			}
 			e.learnUplift(cell.key, &r, in)
 		}
-		w.Cohorts.add(e.now, &r, in.predicted, e.missingIsZero)
+		w.Cohorts.add(e.now, &r, in.predicted, e.missingIsZero, e.detail())
 	}
 	if r.Refused.Plan != "" {
 		if first, ok := r.refused(); ok {
@@ -130,7 +137,7 @@ func (e *Estimator) watch(cell *running, r *Record) *watch {
 	}
 	if cell.watch == nil {
 		if len(e.watches) >= MaxCells {
-			e.dropCells()
+			e.DropCells()
 		}
 		cell.watch = &watch{Gaps: gaps{Since: e.issued}}
 		e.watches[cell.key] = cell.watch

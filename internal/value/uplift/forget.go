@@ -11,7 +11,7 @@ const (
 	// MaxCells bounds how many combinations of segment, plan and version are followed at once. It is
 	// more than one service's terms can name, 257 segments by 16 plans, but all services share it.
 	MaxCells = 5120
-	// dropped is how many entries go at a time from a table that is full.
+	// dropped is how many curves go at a time when their table is full.
 	dropped    = MaxCells / 10
 	sweepEvery = time.Hour
 	// A version that has been replaced for retiredAfter gets no estimates, which take up to 0.6 ms
@@ -23,11 +23,13 @@ const (
 func (e *Estimator) sweep() {
 	e.swept = e.now
 	for _, h := range e.cells {
-		h.age(e.now)
+		h.age(e.now, e.detail())
 	}
 	for cell, w := range e.watches {
 		if e.now-w.Used > memory {
 			e.forget(cell)
+		} else if len(w.Cohorts.List) > e.detail() {
+			w.Cohorts.age(e.now, e.detail())
 		}
 	}
 }
@@ -51,9 +53,10 @@ func (e *Estimator) replaced() func(Cell) time.Duration {
 	return func(c Cell) time.Duration { return plans[c.Plan] - versions[Cell{Plan: c.Plan, Version: c.Version}] }
 }
 
-// dropCells makes room. Versions that another has replaced go first, and cells that show a loss last. Of the rest, each
+// DropCells makes room, by forgetting a tenth of the cells.
+// Versions that another has replaced go first, and cells that show a loss last. Of the rest, each
 // plan keeps as many as any other, those that it used last, so that one service's many segments cost no other its evidence.
-func (e *Estimator) dropCells() {
+func (e *Estimator) DropCells() {
 	type claim struct {
 		cell     Cell
 		replaced time.Duration
@@ -69,7 +72,7 @@ func (e *Estimator) dropCells() {
 	slices.SortStableFunc(claims, func(a, b claim) int {
 		return cmp.Or(cmp.Compare(a.replaced, b.replaced), cmp.Compare(b.losing, a.losing), cmp.Compare(a.rank, b.rank))
 	})
-	for _, weak := range claims[len(claims)-dropped:] {
+	for _, weak := range claims[len(claims)*9/10:] {
 		e.forget(weak.cell)
 	}
 }

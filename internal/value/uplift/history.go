@@ -26,9 +26,9 @@ type history []evidence
 //
 // Where a missing outcome is zero, a stretch stays open until it has had an outcome. Otherwise the
 // wait for a batch of them would read as a time in which the plan had no effect.
-func (h *history) at(now time.Duration, hasOutcome bool) *evidence {
+func (h *history) at(now time.Duration, hasOutcome bool, detail int) *evidence {
 	if n := len(*h); n == 0 || now >= (*h)[n-1].To && !(*h)[n-1].Awaiting {
-		h.age(now)
+		h.age(now, detail)
 		*h = append(*h, evidence{From: now, To: now + stretch, Awaiting: true})
 	}
 	e := &(*h)[len(*h)-1]
@@ -45,7 +45,8 @@ func (h history) usable(outcomes, hints extremes) history {
 	return slices.DeleteFunc(slices.Clone(h), func(e evidence) bool { return e.Awaiting || e.wild(outcomes, hints) })
 }
 
-func (h *history) age(now time.Duration) {
+// age leaves room for one more stretch.
+func (h *history) age(now time.Duration, detail int) {
 	kept := (*h)[:0]
 	for _, e := range *h {
 		switch last := len(kept) - 1; {
@@ -56,7 +57,9 @@ func (h *history) age(now time.Duration) {
 			kept = append(kept, e)
 		}
 	}
-	*h = kept
+	*h = makeRoom(kept, detail,
+		func(older, newer *evidence) float64 { return coarseness(newer.To-older.From, now-newer.To) },
+		func(older, newer *evidence) { *older = older.then(newer) })
 }
 
 // suffixes gives, for each i, the sum of h[i:].

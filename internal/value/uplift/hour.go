@@ -137,6 +137,18 @@ func (h *Hour) Bytes() int {
 	return n
 }
 
+// storedBytes is about the size of h's stored sums. A buffer that grew to it would take over twice the memory.
+func (h *Hour) storedBytes() (n int) {
+	const cell, group, segment = 700, 32, 8000
+	for _, t := range h.parts {
+		n += segment * len(t.segments)
+		for _, c := range t.cells {
+			n += cell + group*len(c.byRequest.each)
+		}
+	}
+	return n
+}
+
 // Tidy joins the sums of times that the same versions served, but for those within OpenSeconds of now.
 // It reports false if some sums span a change of version, and so must be made again from their records.
 func (h *Hour) Tidy(now int64) (sound bool) {
@@ -171,7 +183,7 @@ func (h *Hour) Tidy(now int64) (sound bool) {
 
 // Encode returns h's stored form: what [Rollouts.Merge] reads, and what [Hour.Merge] reads besides.
 func (h *Hour) Encode() (rollouts, sums []byte) {
-	head, body := coder{data: []byte{hourFormat}}, coder{}
+	head, body := coder{data: []byte{hourFormat}}, coder{data: make([]byte, 0, h.storedBytes())}
 	for _, t := range h.parts {
 		t.answered.thin()
 		for _, s := range t.segments {
