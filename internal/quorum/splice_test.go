@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/lanternfeed/ebb/internal/base/knownbug"
 	"github.com/lanternfeed/ebb/internal/base/slowtest"
 )
 
@@ -129,8 +130,5 @@ func TestDatabasesApartMendKeysThatMayChange(t *testing.T) {
 	start(c.hosts...)
 	n := c.hosts[0].node()
 	c.eventually("it hears the other", func() bool { return n.peers.heard()[c.hosts[1].addr].GetCluster() != 0 })
-	if !n.mend(true) {
-		t.Skip("expected to fail: the newer database cannot say what the older held")
-	}
-	t.Error("the limit is gone: make this an ordinary test, and change the documents")
+	knownbug.Shows(t, !n.mend(true), "the newer database cannot say what the older held")
 }

@@ -18,6 +18,9 @@ import (
 // Version 0.4 reads only those.
 const apartFrom = 4096
 
+// The database reads and writes each value whole, in memory that the system is slow to get back.
+const apartPieceBytes = 128 << 10
+
 // kept lists the named outcomes that have an estimator.
 func (e *estimators) kept() []*followed { return slices.Concat(e.named, e.shelved) }
 
@@ -54,7 +57,11 @@ func (e *estimators) save(batch *pebble.Batch) error {
 	if e.namedCells() > apartFrom {
 		for i, f := range named {
 			saved, unsaved := f.Estimator.MarshalBinary()
-			err = errors.Join(err, unsaved, batch.Set(tableEstimators.key(uint64(i)), block.Compress(saved), nil))
+			err = errors.Join(err, unsaved)
+			for offset := 0; offset < len(saved); offset += apartPieceBytes {
+				piece := saved[offset:min(offset+apartPieceBytes, len(saved))]
+				err = errors.Join(err, batch.Set(tableEstimators.key(uint64(i), uint64(offset)), block.Compress(piece), nil))
+			}
 			named[i] = new(*f)
 			named[i].Estimator, named[i].Apart = uplift.New(f.Outcome.MissingIsZero), true
 		}
@@ -72,10 +79,13 @@ func (e *estimators) load(db pebble.Reader) error {
 			continue
 		}
 		f.Apart = false
-		if err := get(db, tableEstimators.key(uint64(i)), func(data []byte) error {
-			saved, err := block.Decompress(data)
-			return errors.Join(err, f.Estimator.UnmarshalBinary(saved))
-		}); err != nil {
+		var saved []byte
+		err := eachBetween(db, tableEstimators.key(uint64(i)), tableEstimators.key(uint64(i+1)), func(_, data []byte) error {
+			piece, err := block.Decompress(data)
+			saved = append(saved, piece...)
+			return err
+		})
+		if err := cmp.Or(err, f.Estimator.UnmarshalBinary(saved)); err != nil {
 			return fmt.Errorf("the estimates of %s: %w", f.Outcome.Name, err)
 		}
 	}

@@ -111,6 +111,9 @@ func (m *machine) run(db pebble.Reader, batch *pebble.Batch, c command, number u
 		}
 		var at time.Duration
 		if c == commandAppend {
+			if err := s.noteResuming(db, batch, time.Duration(number)); err != nil {
+				return nil, err
+			}
 			at = s.tick(time.Duration(number))
 		}
 		return s.add(db, batch, at, &m.rows)
@@ -199,11 +202,16 @@ func (m *machine) forgottenBefore() int64 {
 	return m.store.forgottenBefore()
 }
 
-func (s *store) addKey(batch *pebble.Batch, key []byte) (err error) {
-	if slices.ContainsFunc(s.keys, func(k []byte) bool { return bytes.Equal(k, key) }) {
-		return nil
+// withKey returns keys with a new one first.
+func withKey(keys [][]byte, key []byte) [][]byte {
+	if slices.ContainsFunc(keys, func(k []byte) bool { return bytes.Equal(k, key) }) {
+		return keys
 	}
-	s.keys = slices.Insert(s.keys[:min(len(s.keys), maxKeys-1)], 0, slices.Clone(key))
+	return slices.Insert(keys[:min(len(keys), maxKeys-1)], 0, slices.Clone(key))
+}
+
+func (s *store) addKey(batch *pebble.Batch, key []byte) (err error) {
+	s.keys = withKey(s.keys, key)
 	for i, k := range s.keys {
 		err = errors.Join(err, batch.Set(tableKeys.key(uint64(i)), k, nil))
 	}

@@ -57,7 +57,6 @@ type Node struct {
 	reporting *semaphore.Weighted // Reports that are being made.
 	scans     atomic.Int64        // In progress.
 	taught    atomic.Uint64       // How many batches have come with a key.
-	resumedAt atomic.Int64        // When it first gave way to a backup's estimators, in Unix seconds.
 	resuming  sync.RWMutex        // Keeps live rows out while a backup's estimators take the place of young ones.
 	versions  versions
 	upkeep    upkeep

@@ -62,7 +62,8 @@ func spansOf(ctx context.Context, db pebble.Reader, l layout) (spans []busySpan,
 	}
 	addRows(&store.open)
 	err = eachHead(db, tableKeptHeads, func(h tallyHead) {
-		spans = append(spans, busySpan{h.Hour * hourSeconds, (h.Hour+1)*hourSeconds - 1})
+		// Its records may have been at either end, so the gaps on both sides are taken to reach across it.
+		spans = append(spans, busySpan{oldest: (h.Hour+1)*hourSeconds - 1, newest: h.Hour * hourSeconds})
 	})
 	if err != nil {
 		return nil, err

@@ -41,3 +41,26 @@ func TestLateOutcomesMakeAPruneByAgeReadNoBlock(t *testing.T) {
 		t.Error("it read one: ", err)
 	}
 }
+
+func TestAPruneByAgeKeepsNoLessForAKeptTallyThanForItsRecords(t *testing.T) {
+	t.Parallel()
+	c, source := newCluster(t, 1), newSource(1)
+	c.send(source.entries(100, time.Now().AddDate(0, 0, -6)))
+	c.send(source.entries(100, time.Now().AddDate(0, 0, -3).Truncate(time.Hour).Add(30*time.Minute)))
+	n, now := c.hosts[0].node, time.Now()
+	threeDays := func() int64 { return countBack(must(n.busySpans(patient(t))), now.Unix(), 3*longestGap) }
+	byRecords := threeDays()
+	_, _, err := c.client.PruneAs(patient(t), ledgerclient.Pruning{Before: now.Add(-time.Hour), KeepTallies: true}, func(uint64) {})
+	if byTallies := must(threeDays(), err); byTallies > byRecords {
+		t.Errorf("it would delete %d s more", byTallies-byRecords)
+	}
+}
+
+func TestAPruneByAgeGoesByTheEarlierClock(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, func(cfg *Config) { cfg.WallClock = func() time.Time { return time.Now().Add(-50 * time.Minute) } })
+	_, before, err := c.client.PruneAs(patient(t), ledgerclient.Pruning{Period: time.Hour}, func(uint64) {})
+	if age := time.Since(must(before, err)); age < 110*time.Minute {
+		t.Errorf("by the leader's clock, it kept only %v", age-50*time.Minute)
+	}
+}

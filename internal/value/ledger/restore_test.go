@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/encoding/protodelim"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternfeed/ebb/internal/base/knownbug"
 	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -131,10 +132,7 @@ func TestAnUndatedBackupIsNoNewerThanItsFile(t *testing.T) {
 // This test is expected to fail. It shows a limit that docs/ledger.md states.
 func TestALateCopyOfAnUndatedBackupIsNoNewerThanItWas(t *testing.T) {
 	t.Parallel()
-	if !newerStands(t, time.Now()) {
-		t.Skip("expected to fail: it is the same as a backup that was made now, of right dates")
-	}
-	t.Error("the limit is gone: make this an ordinary test, and change the documents")
+	knownbug.Shows(t, !newerStands(t, time.Now()), "it is the same as a backup that was made now, of right dates")
 }
 
 // undated returns a backup as 48a21cb would have written it.
@@ -249,8 +247,5 @@ func TestWhatAnOlderReleasesUnfinishedPruneLeftIsNotRestored(t *testing.T) {
 			head.DoomedBefore = 0
 		}
 	})
-	if to.restore(older).Added > 0 {
-		t.Skip("expected to fail: those rows look like whole records that e6f8121 restored, which must stay in sight")
-	}
-	t.Error("the limit is gone: make this an ordinary test, and change the documents")
+	knownbug.Shows(t, to.restore(older).Added > 0, "those rows look like whole records that e6f8121 restored, which must stay in sight")
 }

@@ -16,21 +16,22 @@ import (
 const youngFor = 24 * time.Hour
 
 // yieldsTo reports whether the ledger is live but young, has the id of the one that made a backup, and has proved no harm
-// that the backup lacks. Once it has adopted one, it yields only to others from before then, while the same node leads.
+// that the backup lacks. Once it has adopted one, it yields only to others from before then.
 func (s service) yieldsTo(ctx context.Context, end *ebbv1.ScanEnd) bool {
 	m, now := s.machine.meta.Load(), s.surelyNow()
 	if end.GetMadeBy() != s.Info().FoundedAs || m.Stamp == 0 || s.group.CatchUp(ctx) != nil {
 		return false
 	}
 	backup := newEstimators()
+	var at int64
 	err := s.group.View(ctx, func(_ context.Context, db pebble.Reader) error {
 		if errors.Is(get(db, tableDate.key(), decode(new(int64))), pebble.ErrNotFound) && m.Clock <= youngFor {
-			s.resumedAt.Store(now)
+			at = now
 		}
 		saved, err := uploaded(db)
-		return errors.Join(err, backup.decode(saved))
+		return errors.Join(err, backup.decode(saved), getIfPresent(db, resumedKey(), decode(&at)))
 	})
-	if at := s.resumedAt.Load(); err != nil || end.GetNewest() > at || now-at > int64(youngFor.Seconds()) {
+	if err != nil || end.GetNewest() > at || now-at > int64(youngFor.Seconds()) {
 		return false
 	}
 	known := backup.provenHarms()
@@ -42,6 +43,21 @@ func (s service) yieldsTo(ctx context.Context, end *ebbv1.ScanEnd) bool {
 		}
 	}
 	return true
+}
+
+// resumedKey is that of the Unix time when the ledger first went on from a backup's estimators.
+func resumedKey() []byte { return tableDate.key(0) }
+
+// noteResuming comes before each live batch.
+func (s *store) noteResuming(db pebble.Reader, batch *pebble.Batch, stamp time.Duration) error {
+	if s.meta.Stamp != 0 || stamp == 0 {
+		return nil
+	}
+	var date, at int64
+	if err := errors.Join(getIfPresent(db, tableDate.key(), decode(&date)), getIfPresent(db, resumedKey(), decode(&at))); err != nil || date == 0 || at != 0 {
+		return err
+	}
+	return batch.Set(resumedKey(), encode(new(int64(stamp/time.Second))), nil)
 }
 
 // provenHarms is the set of cells in which any outcome is proved to fall.

@@ -6,12 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/base/knownbug"
 	"github.com/lanternfeed/ebb/internal/value/ledger/block"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
-// This is expected to fail: journal/bugs/bug-restart-between-restores-keeps-older-estimates.md.
 func TestALedgerMadeAnewTakesANewerBackupsEstimatesAfterARestart(t *testing.T) {
 	t.Parallel()
 	lost, anew, source := newCluster(t, 1), newCluster(t, 1), newSource(1)
@@ -36,5 +34,7 @@ func TestALedgerMadeAnewTakesANewerBackupsEstimatesAfterARestart(t *testing.T) {
 	}
 	anew.powerOff(0)
 	anew.start(0)
-	knownbug.Shows(t, !restore(30*time.Minute), "only the leader's memory says that the ledger is still young")
+	if !restore(30 * time.Minute) {
+		t.Error("it declined the newer backup's")
+	}
 }

@@ -34,7 +34,7 @@ func SalvageFolder(ctx context.Context, cfg Config, successor identity.ID, to *l
 
 func (c *Config) salvage(ctx context.Context, db pebble.Reader, unapplied [][]byte, to *ledgerclient.Client) (*ebbv1.RestoreResponse, error) {
 	left := readScraps(db, c.layout)
-	if _, err := to.Keys(ctx, left.store.keys...); err != nil {
+	if _, err := to.Keys(ctx, left.keys(unapplied)...); err != nil {
 		return nil, err
 	}
 	done, err := to.RestoreParts(ctx, func(give func(*ebbv1.ScanPart, *block.Block) error) error {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -21,10 +22,12 @@ type scanner struct {
 	send    func(*ebbv1.ScanPart) error
 	rows    block.Block // Scratch.
 	sent    uint64
+	voucher *voucher
 }
 
 // run sends all that follows a scan's head.
 func (s *scanner) run(ctx context.Context) error {
+	s.voucher = s.store.newVoucher(s.request.Since)
 	err := tableSummaries.each(s.db, tableSummaries.key(s.request.FromBlock), func(key, value []byte) error {
 		var sum summary
 		if err := decode(&sum)(value); err != nil {
@@ -45,35 +48,57 @@ func (s *scanner) run(ctx context.Context) error {
 	if err := s.sendBlock(open.Compressed(), summarize(open).Counts); err != nil {
 		return err
 	}
+	if err := s.voucher.release(true, s.sendRows); err != nil {
+		return err
+	}
 	return s.sendEnd()
 }
 
 func (s *scanner) sendBlock(data []byte, c counts) error {
-	send := func(data []byte, rows int) error {
-		s.sent += uint64(rows)
-		return s.send(&ebbv1.ScanPart{Part: &ebbv1.ScanPart_Block{Block: data}})
-	}
 	var change func(pebble.Reader, *block.Block) error
 	switch {
 	case s.request.Merged && (c.Outcomes < c.Rows || s.store.meta.Format == extendedFormat || s.request.Outcome != ""):
 		change = s.merge
-	case !s.request.Merged && s.store.thinned > 0:
-		change = s.store.restoreNotices
+	case !s.request.Merged && (s.store.thinned > 0 || s.voucher != nil):
+		change = s.withNotices
 	default:
-		return send(data, int(c.Rows))
+		return s.sendData(data, int(c.Rows))
 	}
 	err := s.rows.Decode(data)
 	if err == nil {
 		err = change(s.db, &s.rows)
 	}
-	for from := 0; err == nil && from < max(len(s.rows.Rows), 1); from += block.MaxRows {
-		if some := s.rows.Slice(from, min(from+block.MaxRows, len(s.rows.Rows))); s.request.Merged {
-			err = send(some.AppendTo(nil), len(some.Rows))
+	if err == nil {
+		err = s.sendRows(&s.rows)
+	}
+	if err == nil {
+		err = s.voucher.release(false, s.sendRows)
+	}
+	return err
+}
+
+func (s *scanner) sendRows(rows *block.Block) (err error) {
+	for from := 0; err == nil && from < max(len(rows.Rows), 1); from += block.MaxRows {
+		if some := rows.Slice(from, min(from+block.MaxRows, len(rows.Rows))); s.request.Merged {
+			err = s.sendData(some.AppendTo(nil), len(some.Rows))
 		} else {
-			err = send(some.Compressed(), len(some.Rows))
+			err = s.sendData(some.Compressed(), len(some.Rows))
 		}
 	}
 	return err
+}
+
+func (s *scanner) sendData(data []byte, rows int) error {
+	s.sent += uint64(rows)
+	return s.send(&ebbv1.ScanPart{Part: &ebbv1.ScanPart_Block{Block: data}})
+}
+
+// withNotices gives a block the notices that a reader of all rows should see.
+func (s *scanner) withNotices(db pebble.Reader, b *block.Block) (err error) {
+	if s.store.thinned > 0 {
+		err = s.store.restoreNotices(db, b)
+	}
+	return errors.Join(err, s.voucher.hold(db, b))
 }
 
 // merge leaves one row for each assignment, with the outcome that was asked for if it has that.

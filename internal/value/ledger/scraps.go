@@ -38,10 +38,12 @@ func readScraps(db pebble.Reader, l layout) *scraps {
 	if st.estimators.load(db) != nil {
 		st.estimators = estimators{}
 	}
-	_ = tableKeys.each(db, tableKeys.key(), func(_, key []byte) error {
-		st.keys = append(st.keys, slices.Clone(key))
-		return nil
-	})
+	for position := range uint64(maxKeys) { // By number, since an iterator would end at the first damage.
+		s.note("a signing key", getIfPresent(db, tableKeys.key(position), func(key []byte) error {
+			st.keys = append(st.keys, slices.Clone(key))
+			return nil
+		}))
+	}
 	var rows block.Block
 	for number := st.meta.OpenEntry; number < st.meta.Entries; number++ {
 		if get(db, tableJournal.key(number), func(entry []byte) error { return rows.Decode(entry[8:]) }) == nil {
@@ -78,9 +80,28 @@ func (s *scraps) note(what string, err error) {
 	}
 }
 
+// keys returns the signing keys, newest first. The newest may be only in the proposals that the database lacks.
+func (s *scraps) keys(unapplied [][]byte) [][]byte {
+	keys := s.store.keys
+	for _, data := range unapplied {
+		if len(data) > proposalHead && command(data[0]) == commandKey {
+			keys = withKey(keys, data[proposalHead:])
+		}
+	}
+	return keys
+}
+
 // eachBlock gives all rows, oldest first, and last those of the proposals that the database lacks.
 func (s *scraps) eachBlock(unapplied [][]byte, give func(*block.Block) error) error {
 	var rows block.Block
+	voucher := s.store.newVoucher(0)
+	vouching := func(rows *block.Block, last bool) error {
+		_ = voucher.hold(s.db, rows) // The rows are all given, whatever the damage.
+		if err := give(rows); err != nil {
+			return err
+		}
+		return voucher.release(last, give)
+	}
 	for number := range s.store.meta.Blocks { // By number, since an iterator would end at the first damage.
 		switch err := get(s.db, tableBlocks.key(number), rows.Decode); {
 		case errors.Is(err, pebble.ErrNotFound): // It was pruned.
@@ -91,12 +112,12 @@ func (s *scraps) eachBlock(unapplied [][]byte, give func(*block.Block) error) er
 			if s.store.thinned > 0 {
 				_ = s.store.addNotices(s.db, &rows) // Where the seen set is damaged it adds one anyway, which is at worst a duplicate.
 			}
-			if err := give(&rows); err != nil {
+			if err := vouching(&rows, false); err != nil {
 				return err
 			}
 		}
 	}
-	if err := give(&s.store.open); err != nil {
+	if err := vouching(&s.store.open, true); err != nil {
 		return err
 	}
 	for _, data := range unapplied {

@@ -75,3 +75,27 @@ func TestRecordsAfterTheDamageInALogAreSalvaged(t *testing.T) {
 	}
 	to.requireEverywhere(source.want)
 }
+
+// newestKeyDamaged is a database that cannot give the first of its signing keys.
+type newestKeyDamaged struct{ tableDamaged }
+
+func (d newestKeyDamaged) Get(key []byte) ([]byte, io.Closer, error) {
+	if slices.Equal(key, tableKeys.key(0)) {
+		return nil, nil, pebble.ErrCorruption
+	}
+	return d.Reader.Get(key)
+}
+
+func TestEverySigningKeyThatCanBeReadIsSalvaged(t *testing.T) {
+	t.Parallel()
+	stray, to := newCluster(t, 1), newCluster(t, 1)
+	must(stray.client.Keys(patient(t), []byte("damaged"), []byte("older")))
+	n := stray.hosts[0].node
+	err := n.group.View(patient(t), func(ctx context.Context, db pebble.Reader) error {
+		_, err := n.cfg.salvage(ctx, newestKeyDamaged{tableDamaged{db, tableKeys}}, [][]byte{commandKey.with(0, []byte("only logged"))}, to.client)
+		return err
+	})
+	if keys := must(to.client.Keys(patient(t))); !errors.Is(err, ErrPartlySalvaged) || len(keys) != 2 || string(keys[0]) != "only logged" || string(keys[1]) != "older" {
+		t.Errorf("it took the keys %q, with %v", keys, err)
+	}
+}

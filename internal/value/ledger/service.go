@@ -188,7 +188,7 @@ func (s service) Prune(ctx context.Context, request *ebbv1.PruneRequest) (*ebbv1
 		if err != nil {
 			return nil, s.unavailable(err)
 		}
-		before = countBack(spans, request.Began, request.Began-before)
+		before = countBack(spans, min(request.Began, s.surelyNow()), request.Began-before)
 	}
 	if keep || request.WholeHours {
 		before = hourOf(before) * hourSeconds

@@ -101,7 +101,10 @@ func (b bare) read(t *testing.T, request *ebbv1.ScanRequest, counted int64) (rec
 			return nil
 		})
 	}}
-	if must(0, s.run(t.Context())); int64(len(records)) != counted {
+	if must(0, s.run(t.Context())); s.voucher != nil {
+		counted += s.voucher.given
+	}
+	if int64(len(records)) != counted {
 		t.Fatalf("a scan has %d rows, and the ledger counts %+v", len(records), s.store.meta.Counts)
 	}
 	return records

@@ -145,6 +145,10 @@ func TestOnlyRealHarmIsProven(t *testing.T) {
 				t.Errorf("%s, seed %d: harm proven at %v", name, seed, at)
 			}
 		}
+		c.Crowd = uplift.MaxNamedCells
+		if _, at := c.Run(2); (at > 0) != c.harms {
+			t.Errorf("%s, with the least detail: harm proven at %v", name, at)
+		}
 	}
 }
 
@@ -246,7 +250,7 @@ func BenchmarkWithdrawals(b *testing.B) {
 			}},
 		"loses-later": clicks(1500, 1, time.Hour, 10*time.Minute, 0.04),
 	} {
-		b.Run(name, func(b *testing.B) {
+		measure := func(b *testing.B) {
 			times := map[string][]time.Duration{}
 			for seed := uint64(100); b.Loop(); seed++ {
 				interval, proven := v.Run(seed)
@@ -259,6 +263,9 @@ func BenchmarkWithdrawals(b *testing.B) {
 					b.ReportMetric(all[len(all)/2].Seconds(), rule+"-median-s")
 				}
 			}
-		})
+		}
+		b.Run(name, measure)
+		v.Crowd = uplift.MaxNamedCells
+		b.Run("crowded-"+name, measure)
 	}
 }

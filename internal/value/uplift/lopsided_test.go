@@ -3,6 +3,7 @@ package uplift_test
 import (
 	"testing"
 
+	"github.com/lanternfeed/ebb/internal/base/knownbug"
 	"github.com/lanternfeed/ebb/internal/value/uplift"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -74,10 +75,8 @@ func TestAPlanThatChangesOnlyWhichOutcomesGoMissingShowsNoGain(t *testing.T) {
 		}
 		return s.random.IntN(5) > 0
 	}
-	if s.run(10); s.estimate(t).Low > 0 && s.estimate(t).Bias == ebbv1.Bias_BIAS_NONE {
-		t.Skip("expected to fail: both arms get as many outcomes")
-	}
-	t.Error("the limit is gone: make this an ordinary test, and change the documents")
+	s.run(10)
+	knownbug.Shows(t, s.estimate(t).Low > 0 && s.estimate(t).Bias == ebbv1.Bias_BIAS_NONE, "both arms get as many outcomes")
 }
 
 func TestLopsidedOutcomesShowWhateverTheClockHasDone(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/lanternfeed/ebb/internal/base/knownbug"
 	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/value/token"
 	"github.com/lanternfeed/ebb/internal/value/uplift"
@@ -85,10 +86,8 @@ func TestIntervalsHoldTheTruthForAStickyHoldoutOfUnequalUsers(t *testing.T) {
 // just what outcomes with no windfalls at all would give.
 func TestAnIntervalAllowsForLargeOutcomesThatNeverCame(t *testing.T) {
 	trial := upliftest.Trial{Outcome: upliftest.Windfalls(0.0001), Requests: 300, Holdout: 0.5, Factor: 0.1}
-	if given, held := trial.Repeat(50); float64(held) < 0.92*float64(given) {
-		t.Skipf("expected to fail: %d of %d intervals hold the truth", held, given)
-	}
-	t.Error("the limit is gone: make this an ordinary test, and change the documents")
+	given, held := trial.Repeat(50)
+	knownbug.Shows(t, float64(held) < 0.92*float64(given), fmt.Sprintf("%d of %d intervals hold the truth", held, given))
 }
 
 // The plan's replies have about 130 purchases, and the others about 500.

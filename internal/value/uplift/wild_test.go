@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/knownbug"
 	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/value/token"
 	"github.com/lanternfeed/ebb/internal/value/uplift"
@@ -225,8 +226,5 @@ func TestAnEndlessStreamOfAbsurdOutcomesHidesNoHarm(t *testing.T) {
 // This test is expected to fail. It shows a limit that docs/value.md states: real purchases
 // among small rewards would give the same records.
 func TestAnEndlessStreamOfLargeOutcomesHidesNoHarm(t *testing.T) {
-	if !harmShowsBeside(t, 86_400, false) {
-		t.Skip("expected to fail: such outcomes count as real")
-	}
-	t.Error("the limit is gone: make this an ordinary test, and change the documents")
+	knownbug.Shows(t, !harmShowsBeside(t, 86_400, false), "such outcomes count as real")
 }

@@ -16,6 +16,8 @@ type Vigil struct {
 	Holdout             float64
 	MissingIsZero       bool
 	Length, LookEvery   time.Duration
+	// Crowd is how many cells share the estimator's memory, if more than its own.
+	Crowd int
 	// Outcome gives a request's outcome, and how many seconds late it comes.
 	Outcome func(r *rand.Rand, now time.Duration, treated bool) (outcome, delay float64)
 	// Saw, if set, is shown every record as it arrives.
@@ -25,6 +27,7 @@ type Vigil struct {
 // Run returns when the 95% interval first fell below zero, and when harm was first proven. Zero is never.
 func (v Vigil) Run(seed uint64) (interval, proven time.Duration) {
 	random, e, due := rand.New(rand.NewPCG(seed, 2)), uplift.New(v.MissingIsZero), map[int64][]uplift.Record{}
+	e.ShareMemory(v.Crowd, false)
 	observe := func(now time.Duration, r *uplift.Record) {
 		if e.Observe(now, r); v.Saw != nil {
 			v.Saw(now, r)

@@ -1,0 +1,75 @@
+package ledger
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
+	"github.com/lanternfeed/ebb/internal/value/ledger/block"
+	"github.com/lanternfeed/ebb/internal/value/token"
+	"github.com/lanternfeed/ebb/internal/value/uplift"
+	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// guarded has one plan with so many guardrails. Its requests come in rounds, one for each segment.
+type guarded struct {
+	bare
+	uses *ebbv1.OutcomeUses
+	seq  uint64
+}
+
+func newGuarded(t *testing.T, guardrails int) *guarded {
+	g := &guarded{bare: newBare(standardLayout, 1<<20), uses: new(ebbv1.OutcomeUses)}
+	t.Cleanup(func() { g.db.Close() })
+	for i := range guardrails {
+		g.uses.Uses = append(g.uses.Uses, &ebbv1.OutcomeUse{Plan: "p", Outcome: fmt.Sprint("o", i), MissingIsZero: true, ToleratedLoss: new(0.01)})
+	}
+	g.apply(commandUpgrade.with(0, nil))
+	g.checkpoint()
+	return g
+}
+
+func (g *guarded) checkpoint() { g.apply(commandFollow.with(0, must(proto.Marshal(g.uses)))) }
+
+func (g *guarded) round(minute int64, segments int) {
+	var rows block.Block
+	for segment := range segments {
+		g.seq++
+		a := token.Assignment{ID: token.ID{Source: 1, Seq: g.seq}, Issued: historyStart + 60*minute, Segment: fmt.Sprint(segment), Plan: "p", Probability: 0.5, SampleRate: 1}
+		rows.Add(&uplift.Record{Assignment: a, First: true})
+	}
+	g.apply(rows.AppendTo(commandAppend.with(uint64(time.Duration(1+minute)*time.Minute), nil)))
+}
+
+func TestVeryManyGuardrailsAreFollowedWithinABound(t *testing.T) {
+	slowtest.Sweep(t)
+	g := newGuarded(t, 100)
+	g.round(0, 250)
+	if cells := g.store.estimators.namedCells(); cells > uplift.MaxNamedCells || cells < uplift.MaxNamedCells*9/10 {
+		t.Errorf("it follows %d cells", cells)
+	}
+}
+
+func TestALargeCheckpointIsSavedInPartsAndLoadsWhole(t *testing.T) {
+	slowtest.Sweep(t)
+	g := newGuarded(t, 33)
+	g.round(0, 128)
+	g.uses.Uses = g.uses.Uses[1:] // That one is shelved.
+	g.checkpoint()
+	whole := len(must(g.store.estimators.encode()))
+	must(0, tableEstimators.each(g.db, tableEstimators.key(), func(_, value []byte) error {
+		if len(value) > whole/4 {
+			t.Errorf("one value has %d bytes of %d", len(value), whole)
+		}
+		return nil
+	}))
+	g.round(1, 128)
+	loaded := must(loadStore(g.db, g.layout))
+	// Maps are saved in any order, so only the sizes compare.
+	if got, want := len(must(loaded.estimators.encode())), len(must(g.store.estimators.encode())); got != want || loaded.estimators.namedCells() != 33*128 {
+		t.Errorf("it loads %d cells in %d bytes, want %d bytes", loaded.estimators.namedCells(), got, want)
+	}
+}
