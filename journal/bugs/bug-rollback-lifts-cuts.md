@@ -10,4 +10,6 @@
 
 **Tests:** `TestARollbackBringsBackACellsCuts`, and the rollbacks in internal/control/services/cuts_test.go.
 
-**Left:** A dispatcher learns of the rollback from its clients' reports, so the version is free for about half a second. A cut for harm to another service returns as the service's own, without its victim, so a relapse is judged afresh. `TestACutForAnotherServiceIsKeptWithItsVictim/rollback` is expected to fail. There was no time to shelve the victim too.
+**Left:** A dispatcher learns of the rollback from its clients' reports, so the version is free for about half a second.
+
+**A second try:** A cut for harm to another service returned without its victim, so a relapse was judged afresh. Victims had a list of their own, which each kind of change had to carry. A cut now names its victim itself, and the list is gone. `TestACutForAnotherServiceIsKeptWithItsVictim/rollback` failed before. `TestEveryFieldOfAPlansBelongingsIsCarried` now covers both kinds of cut.

@@ -28,7 +28,7 @@ type ServiceStep struct {
 // Held is what [Across] does to one service.
 type Held struct {
 	Cuts []*pb.CutStatus
-	// Lasting has those that a successor must keep. It takes them as the service's own.
+	// Lasting has those that a successor must keep. It takes them as the service's own, and [Across.Restore] takes them too.
 	Lasting []*pb.SavedCut
 }
 
@@ -88,6 +88,9 @@ func (a *Across) Held() map[string]Held {
 		held, cut := all[service], w.cut()
 		cut.Endpoint, held.Cuts = endpoint, append(held.Cuts, cut)
 		if saved := w.save(); saved != nil {
+			if w.cause != nil {
+				saved.Victim = w.cause.endpoint
+			}
 			saved.Endpoint, held.Lasting = endpoint, append(held.Lasting, saved)
 		}
 		all[service] = held
@@ -104,26 +107,18 @@ func (a *Across) RestoreLevels(service string, saved *pb.SavedScope) {
 	a.scope.Restore(levels)
 }
 
-// Save returns the lasting cuts with their victims, without which a successor would not know a relapse for one.
-func (a *Across) Save() (all []*pb.SavedCutAcross) {
-	for _, w := range a.scope.works {
-		if cut := w.save(); cut != nil && w.cause != nil {
-			all = append(all, &pb.SavedCutAcross{Cut: cut, Victim: w.cause.endpoint})
-		}
-	}
-	return all
-}
-
-// Restore takes what Save returned, for the plans that are still held in the same service.
-func (a *Across) Restore(all []*pb.SavedCutAcross, held func(service, plan string) bool) {
+// Restore takes those of a service's lasting cuts that name a victim, without which a relapse would not be known for one.
+// A victim that is in the same service by now is left to that one's own governor. Of two equal cuts, the later counts.
+func (a *Across) Restore(service string, cuts []*pb.SavedCut) {
 	s := a.scope
-	for _, saved := range all {
-		cut := saved.GetCut()
-		if service, _ := unqualified(cut.GetEndpoint()); !held(service, cut.GetPlan()) {
+	for _, cut := range slices.Backward(cuts) {
+		if other, _ := unqualified(cut.Victim); cut.Victim == "" || other == service {
 			continue
 		}
+		cut = proto.CloneOf(cut)
+		cut.Endpoint = qualified(service, cut.Endpoint)
 		s.Restore(&pb.SavedScope{Cuts: []*pb.SavedCut{cut}})
-		if at, victim := s.byName[cut.Endpoint], s.endpoint(saved.Victim, true); at != nil && victim != nil {
+		if at, victim := s.byName[cut.Endpoint], s.endpoint(cut.Victim, true); at != nil && victim != nil {
 			s.work(at, cut.Plan).cause = victim.signals[latency]
 		}
 	}

@@ -53,6 +53,8 @@ type governor struct {
 	idle time.Duration
 	// held is the time since the plan was last free.
 	held time.Duration
+	// victim is that of a restored cut for harm to another service. The scope only passes it on.
+	victim string
 }
 
 // most is the limit that holds now, which may be infinite.

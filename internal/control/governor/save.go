@@ -33,7 +33,7 @@ func (w *work) save() *pb.SavedCut {
 	}
 	return &pb.SavedCut{
 		Plan: w.plan, Endpoint: w.at.name, Evidence: w.evidence,
-		Limit: w.limit, Harmful: w.harmful, Whole: w.whole, Strikes: uint32(w.strikes), RestS: w.left.Seconds(),
+		Limit: w.limit, Harmful: w.harmful, Whole: w.whole, Strikes: uint32(w.strikes), RestS: w.left.Seconds(), Victim: w.victim,
 	}
 }
 
@@ -50,13 +50,15 @@ func (s *Scope) Restore(saved *pb.SavedScope) {
 	for _, c := range saved.GetCuts() {
 		if e := s.endpoint(c.Endpoint, len(s.works) < maxWorks); e != nil && amounts(c.Limit, c.Whole, c.Harmful, c.RestS) {
 			w := s.work(e, c.Plan)
+			victim := cmp.Or(c.Victim, w.victim)
 			if own := w.save(); own != nil && own.Limit <= c.Limit {
+				w.victim = victim
 				continue
 			}
 			w.cause, w.evidence = cmp.Or(w.cause, e.signals[latency]), c.Evidence
 			w.governor = governor{
 				state: resting, probes: w.probes, limit: c.Limit, whole: c.Whole, harmful: c.Harmful, strikes: int(c.Strikes), left: min(inSeconds(c.RestS), longestExcuse),
-				ramp: returnLags * s.lag, climb: firstClimb << min(max(c.Strikes, 1)-1, mostDoublings),
+				ramp: returnLags * s.lag, climb: firstClimb << min(max(c.Strikes, 1)-1, mostDoublings), victim: victim,
 			}
 		}
 	}

@@ -19,7 +19,7 @@ import (
 // Belongings returns those of all the plans that the service knows of.
 func (b *Brain) Belongings() *pb.Belongings {
 	all := &pb.Belongings{Plans: b.accounts.save(), Withdrawals: b.values.withdrawn.save(b.plans), Governor: b.scope.Save(), Features: b.featureTerms()}
-	all.Governor.Verdicts, all.Governor.Cuts = b.scope.Verdicts(), append(all.Governor.Cuts, b.forOthers.Lasting...)
+	all.Governor.Verdicts, all.Governor.Cuts = b.scope.Verdicts(), b.withOthers(all.Governor.Cuts)
 	for _, p := range b.pools {
 		all.Pools = append(all.Pools, &pb.SavedPool{Name: p.Name, Share: p.share, CutBy: p.cutBy, Surplus: p.surplusShare})
 	}

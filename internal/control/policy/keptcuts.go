@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/lanternfeed/ebb/internal/control/governor"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -78,9 +80,16 @@ func (b *Brain) keptCellCuts() (all []*pb.CutStatus) {
 	return all[:min(len(all), maxKeptCuts)]
 }
 
+// withOthers adds the lasting cuts for harm to other services to the service's own, which have a copy of those that were restored.
+func (b *Brain) withOthers(own []*pb.SavedCut) []*pb.SavedCut {
+	return append(slices.DeleteFunc(own, func(c *pb.SavedCut) bool {
+		return slices.ContainsFunc(b.forOthers.Lasting, func(other *pb.SavedCut) bool { return proto.Equal(c, other) })
+	}), b.forOthers.Lasting...)
+}
+
 // shelveCuts takes the leader's cuts from a version that leaves the configuration, and keeps them for a rollback.
 func (b *Brain) shelveCuts(p *plan) {
-	held := &pb.SavedScope{Cuts: append(b.scope.Save().Cuts, b.forOthers.Lasting...)}
+	held := &pb.SavedScope{Cuts: b.withOthers(b.scope.Save().Cuts)}
 	p.shelved = governor.Only(held, func(name string) bool { return name == p.Name }).Cuts
 	b.scope.Forget(p.Name)
 }

@@ -27,7 +27,7 @@ plans:
 
 // fill sets every field of a message, and of those in it. So a field that is added is tested with no change here.
 func fill(m protoreflect.Message) {
-	names := map[protoreflect.Name]string{"plan": "a", "name": "a", "version": "v1", "outcome": "complaint"}
+	names := map[protoreflect.Name]string{"plan": "a", "name": "a", "version": "v1", "outcome": "complaint", "victim": "d/cart"}
 	for i := range m.Descriptor().Fields().Len() {
 		f := m.Descriptor().Fields().Get(i)
 		var v any
@@ -62,8 +62,10 @@ func fullBelongings() *pb.Belongings {
 	fill(all.ProtoReflect())
 	all.Pools[0].Name = "model"
 	all.Plans[0].Bound = 0 // It is no longer written.
-	// These are put in force as they arrive, and so are held elsewhere. The tests in cuts_test.go follow them.
-	all.Plans[0].Cuts, all.CutsAcross = nil, nil
+	// The plan's cuts are its governor's while a version is configured, and the version's own while it is not.
+	earlier := proto.CloneOf(all.Plans[0])
+	earlier.Version, earlier.Imported[0].Version, all.Plans[0].Cuts = "v0", "v0", nil
+	all.Plans = append(all.Plans, earlier)
 	v := all.Governor.Verdicts[0]
 	v.Mean, v.Covariance, v.Latest = slices.Repeat(v.Mean, 4), slices.Repeat(v.Covariance, 16), slices.Repeat(v.Latest, 4)
 	return all
@@ -93,6 +95,11 @@ func TestEveryFieldOfAPlansBelongingsIsCarried(t *testing.T) {
 		"a move to the default service": func(w *world) { w.apply(in("")) },
 		"a move, and a failover":        func(w *world) { w.apply(in("service: c,")); w.failOver() },
 		"a move that is not saved":      func(w *world) { w.parse(in("service: c,")); w.failOver() },
+		"a rollback": func(w *world) {
+			w.apply(strings.Replace(guarded, "v1", "v0", 1))
+			w.failOver()
+			w.apply(guarded)
+		},
 		"an import": func(w *world) {
 			const origin = 9 // The same at both ends, so that the totals are not listed once more as imported.
 			saved := w.all.save()
@@ -108,10 +115,29 @@ func TestEveryFieldOfAPlansBelongingsIsCarried(t *testing.T) {
 			w.all.owner("a").Adopt(w.now, fullBelongings())
 			event(w)
 			got := policy.Divide(w.all.owner("a").Belongings(), func(plan string) string { return plan })["a"]
-			if want := fullBelongings(); !proto.Equal(got, want) {
+			want := fullBelongings()
+			if name == "a rollback" { // The fit is of all an endpoint's plans together. What it took from this version is in its retreat.
+				want.Governor.Verdicts = nil
+			}
+			if !proto.Equal(got, want) {
 				t.Errorf("the plan has\n%v\nand had\n%v", got, want)
 			}
 		})
+	}
+}
+
+// A field that is added to a leader's state must be added to the belongings, or be named here as no plan's.
+func TestEveryFieldOfAStateIsABelongingOrNoPlans(t *testing.T) {
+	noPlans := strings.Fields(`format terms config_digest limit clients next_tick_s tails guard_limit stolen_limit crowded round_owed
+		epoch horizon gates gate_addrs gate_lives_s services lists_withdrawals`)
+	state := policy.WithBelongings(nil, fullBelongings())
+	if got := policy.BelongingsIn(state); !proto.Equal(got, fullBelongings()) {
+		t.Errorf("a state has only %v", got)
+	}
+	for fields, i := state.ProtoReflect().Descriptor().Fields(), 0; i < fields.Len(); i++ {
+		if f := fields.Get(i); !state.ProtoReflect().Has(f) && !slices.Contains(noPlans, string(f.Name())) {
+			t.Errorf("%s does not follow a plan to another service or cluster", f.Name())
+		}
 	}
 }
 

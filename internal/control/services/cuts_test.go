@@ -7,7 +7,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/lanternfeed/ebb/internal/base/knownbug"
 	"github.com/lanternfeed/ebb/internal/control/policy"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -63,18 +62,15 @@ func TestACutForAnotherServiceIsKeptWithItsVictim(t *testing.T) {
 	for name, change := range upheavals {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, cutServices)
-			cut := &pb.SavedCutAcross{Cut: &pb.SavedCut{Plan: "a", Endpoint: "a/home", RestS: 20}, Victim: "b/cart"}
-			w.all.across.Restore([]*pb.SavedCutAcross{cut}, func(_, _ string) bool { return true })
+			cut := &pb.SavedCut{Plan: "a", Endpoint: "home", RestS: 20, Strikes: 2, Victim: "b/cart"}
+			w.all.across.Restore("a", []*pb.SavedCut{cut})
 			w.all.hold(false)
 			change(t, w)
 			if terms := w.termsOfA(); len(terms.Cuts) != 1 {
 				t.Errorf("the cuts are %v", terms.Cuts)
 			}
-			all := w.all.across.Save()
-			if name == "rollback" { // See journal/bugs/bug-rollback-lifts-cuts.md.
-				knownbug.Shows(t, len(all) == 0, "the cut is back, but not the name of its victim")
-			}
-			if len(all) != 1 || all[0].Victim != cut.Victim {
+			all := w.all.across.Held()[w.all.owner("a").name].Lasting
+			if len(all) != 1 || all[0].Victim != cut.Victim || all[0].Strikes != cut.Strikes {
 				t.Errorf("the cuts across services are %v", all)
 			}
 		})

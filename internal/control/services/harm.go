@@ -1,13 +1,10 @@
 package services
 
 import (
-	"slices"
-
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/control/census"
 	"github.com/lanternfeed/ebb/internal/control/governor"
 	"github.com/lanternfeed/ebb/internal/ops/config"
-	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
 const (
@@ -49,32 +46,33 @@ func (a *All) hold(urgent bool) {
 
 // reconfigureAcross takes the configuration that the services had, which may be nil. A plan that has moved has taken its cuts along.
 func (a *All) reconfigureAcross(before *config.Config) {
-	var held []*pb.SavedCutAcross
-	if a.across != nil {
-		held = a.across.Save()
-	}
-	if before == nil || len(before.Services) == 0 || len(a.list) == 1 {
+	anew := before == nil || len(before.Services) == 0 || len(a.list) == 1
+	if anew {
 		a.across = governor.NewAcross(harmLag)
 		for _, s := range a.list {
 			a.across.RestoreLevels(s.name, s.Belongings().Governor)
 		}
 	}
 	changed := func(name string) bool {
+		if anew {
+			return true
+		}
 		was, _ := before.Plan(name)
 		is, configured := a.settings.Config.Plan(name)
 		return !configured || is.Version != was.Version || is.Service != was.Service
 	}
 	a.across.Forget(changed)
 	a.hold(false)
-	a.restoreAcross(slices.DeleteFunc(held, func(c *pb.SavedCutAcross) bool { return !changed(c.Cut.Plan) }))
-	a.hold(false)
+	a.restoreAcross(changed)
 }
 
-// restoreAcross takes up cuts from before a failover, a move or an import. Each service has already judged which of them still hold for its plans.
-func (a *All) restoreAcross(saved []*pb.SavedCutAcross) {
-	saved = governor.Rehomed(saved, func(plan string) string { return a.owner(plan).name })
-	a.across.Restore(saved, func(service, plan string) bool {
-		s := a.owner(plan)
-		return len(a.list) > 1 && s.name == service && slices.ContainsFunc(s.Belongings().Governor.Cuts, func(c *pb.SavedCut) bool { return c.Plan == plan })
-	})
+// restoreAcross takes up some plans' cuts after a failover, a move, a rollback or an import. Each service has already judged which of them still hold.
+func (a *All) restoreAcross(concerns func(plan string) bool) {
+	if len(a.list) == 1 {
+		return
+	}
+	for _, s := range a.list {
+		a.across.Restore(s.name, governor.Only(s.Belongings().Governor, concerns).Cuts)
+	}
+	a.hold(false)
 }

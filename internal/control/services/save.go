@@ -22,7 +22,6 @@ func (a *All) save() *pb.PolicyState {
 	all := policy.WithBelongings(a.list[0].saved, a.list[0].Belongings())
 	// Those of plans that are gone come last, and are dropped first.
 	all.Services, all.Withdrawals, all.ListsWithdrawals = named, append(withdrawn, all.Withdrawals...), true
-	all.CutsAcross = a.across.Save()
 	return all
 }
 
@@ -44,9 +43,6 @@ func Bequeath(saved *pb.PolicyState) (all []*pb.Belongings) {
 			held.Withdrawals, all = nil, append(all, held)
 		}
 	}
-	if across := saved.GetCutsAcross(); len(across) > 0 {
-		all = append(all, &pb.Belongings{CutsAcross: across})
-	}
 	return all
 }
 
@@ -59,7 +55,9 @@ func (a *All) Inherit(now mono.Time, from *pb.InheritRequest, own uint64) *pb.Po
 		for s, part := range policy.Divide(held, a.owner) {
 			s.Merge(now, part)
 		}
-		a.restoreAcross(held.CutsAcross)
+		a.restoreAcross(func(plan string) bool {
+			return slices.ContainsFunc(held.Governor.GetCuts(), func(c *pb.SavedCut) bool { return c.Plan == plan })
+		})
 	}
 	return a.save()
 }

@@ -81,7 +81,6 @@ type service struct {
 func New(now mono.Time, s Settings, saved *pb.PolicyState, seed uint64) *All {
 	a := &All{seed: seed, common: meter.NewMerger(seed), sharedAt: now, savedAt: now, inTouchUntil: now, governedAt: now, strays: map[string]mono.Time{}}
 	a.configure(now, s, statesIn(saved))
-	a.restoreAcross(saved.GetCutsAcross())
 	a.Set(now, s)
 	return a
 }

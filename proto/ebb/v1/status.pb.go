@@ -1625,8 +1625,7 @@ type PolicyState struct {
 	// The named services' states. The rest of this message is the default service's.
 	Services []*SavedService `protobuf:"bytes,40,rep,name=services,proto3" json:"services,omitempty"`
 	// No withdrawal is missing from the list. Otherwise a ceiling of 0 in the terms stands for one.
-	ListsWithdrawals bool              `protobuf:"varint,41,opt,name=lists_withdrawals,json=listsWithdrawals,proto3" json:"lists_withdrawals,omitempty"`
-	CutsAcross       []*SavedCutAcross `protobuf:"bytes,44,rep,name=cuts_across,json=cutsAcross,proto3" json:"cuts_across,omitempty"`
+	ListsWithdrawals bool `protobuf:"varint,41,opt,name=lists_withdrawals,json=listsWithdrawals,proto3" json:"lists_withdrawals,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1815,66 +1814,6 @@ func (x *PolicyState) GetListsWithdrawals() bool {
 	return false
 }
 
-func (x *PolicyState) GetCutsAcross() []*SavedCutAcross {
-	if x != nil {
-		return x.CutsAcross
-	}
-	return nil
-}
-
-// SavedCutAcross is a cut for harm to another service. Both endpoints are named with their services.
-type SavedCutAcross struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cut           *SavedCut              `protobuf:"bytes,1,opt,name=cut,proto3" json:"cut,omitempty"`
-	Victim        string                 `protobuf:"bytes,2,opt,name=victim,proto3" json:"victim,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SavedCutAcross) Reset() {
-	*x = SavedCutAcross{}
-	mi := &file_ebb_v1_status_proto_msgTypes[17]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SavedCutAcross) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SavedCutAcross) ProtoMessage() {}
-
-func (x *SavedCutAcross) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[17]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SavedCutAcross.ProtoReflect.Descriptor instead.
-func (*SavedCutAcross) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{17}
-}
-
-func (x *SavedCutAcross) GetCut() *SavedCut {
-	if x != nil {
-		return x.Cut
-	}
-	return nil
-}
-
-func (x *SavedCutAcross) GetVictim() string {
-	if x != nil {
-		return x.Victim
-	}
-	return ""
-}
-
 // Belongings is what some plans of one service have learned, and what restrains them. It follows them
 // to the next leader, to another service and to another cluster.
 type Belongings struct {
@@ -1885,16 +1824,14 @@ type Belongings struct {
 	Governor    *SavedScope        `protobuf:"bytes,3,opt,name=governor,proto3" json:"governor,omitempty"`
 	Pools       []*SavedPool       `protobuf:"bytes,4,rep,name=pools,proto3" json:"pools,omitempty"`
 	// The ledger keeps its weights under the numbers of these layouts.
-	Features []*FeatureTerms `protobuf:"bytes,5,rep,name=features,proto3" json:"features,omitempty"`
-	// In a bequest: as in PolicyState.
-	CutsAcross    []*SavedCutAcross `protobuf:"bytes,6,rep,name=cuts_across,json=cutsAcross,proto3" json:"cuts_across,omitempty"`
+	Features      []*FeatureTerms `protobuf:"bytes,5,rep,name=features,proto3" json:"features,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Belongings) Reset() {
 	*x = Belongings{}
-	mi := &file_ebb_v1_status_proto_msgTypes[18]
+	mi := &file_ebb_v1_status_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1906,7 +1843,7 @@ func (x *Belongings) String() string {
 func (*Belongings) ProtoMessage() {}
 
 func (x *Belongings) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[18]
+	mi := &file_ebb_v1_status_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1919,7 +1856,7 @@ func (x *Belongings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Belongings.ProtoReflect.Descriptor instead.
 func (*Belongings) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{18}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Belongings) GetPlans() []*SavedPlan {
@@ -1957,13 +1894,6 @@ func (x *Belongings) GetFeatures() []*FeatureTerms {
 	return nil
 }
 
-func (x *Belongings) GetCutsAcross() []*SavedCutAcross {
-	if x != nil {
-		return x.CutsAcross
-	}
-	return nil
-}
-
 type SavedService struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1974,7 +1904,7 @@ type SavedService struct {
 
 func (x *SavedService) Reset() {
 	*x = SavedService{}
-	mi := &file_ebb_v1_status_proto_msgTypes[19]
+	mi := &file_ebb_v1_status_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1986,7 +1916,7 @@ func (x *SavedService) String() string {
 func (*SavedService) ProtoMessage() {}
 
 func (x *SavedService) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[19]
+	mi := &file_ebb_v1_status_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1999,7 +1929,7 @@ func (x *SavedService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedService.ProtoReflect.Descriptor instead.
 func (*SavedService) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{19}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SavedService) GetName() string {
@@ -2027,7 +1957,7 @@ type GrantVersion struct {
 
 func (x *GrantVersion) Reset() {
 	*x = GrantVersion{}
-	mi := &file_ebb_v1_status_proto_msgTypes[20]
+	mi := &file_ebb_v1_status_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2039,7 +1969,7 @@ func (x *GrantVersion) String() string {
 func (*GrantVersion) ProtoMessage() {}
 
 func (x *GrantVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[20]
+	mi := &file_ebb_v1_status_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2052,7 +1982,7 @@ func (x *GrantVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantVersion.ProtoReflect.Descriptor instead.
 func (*GrantVersion) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{20}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GrantVersion) GetEpoch() uint64 {
@@ -2082,7 +2012,7 @@ type SavedPool struct {
 
 func (x *SavedPool) Reset() {
 	*x = SavedPool{}
-	mi := &file_ebb_v1_status_proto_msgTypes[21]
+	mi := &file_ebb_v1_status_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2094,7 +2024,7 @@ func (x *SavedPool) String() string {
 func (*SavedPool) ProtoMessage() {}
 
 func (x *SavedPool) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[21]
+	mi := &file_ebb_v1_status_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2107,7 +2037,7 @@ func (x *SavedPool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedPool.ProtoReflect.Descriptor instead.
 func (*SavedPool) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{21}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SavedPool) GetName() string {
@@ -2151,7 +2081,7 @@ type SavedScope struct {
 
 func (x *SavedScope) Reset() {
 	*x = SavedScope{}
-	mi := &file_ebb_v1_status_proto_msgTypes[22]
+	mi := &file_ebb_v1_status_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2163,7 +2093,7 @@ func (x *SavedScope) String() string {
 func (*SavedScope) ProtoMessage() {}
 
 func (x *SavedScope) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[22]
+	mi := &file_ebb_v1_status_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2176,7 +2106,7 @@ func (x *SavedScope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedScope.ProtoReflect.Descriptor instead.
 func (*SavedScope) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{22}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SavedScope) GetCuts() []*SavedCut {
@@ -2224,7 +2154,7 @@ type SavedVerdict struct {
 
 func (x *SavedVerdict) Reset() {
 	*x = SavedVerdict{}
-	mi := &file_ebb_v1_status_proto_msgTypes[23]
+	mi := &file_ebb_v1_status_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2236,7 +2166,7 @@ func (x *SavedVerdict) String() string {
 func (*SavedVerdict) ProtoMessage() {}
 
 func (x *SavedVerdict) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[23]
+	mi := &file_ebb_v1_status_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2249,7 +2179,7 @@ func (x *SavedVerdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedVerdict.ProtoReflect.Descriptor instead.
 func (*SavedVerdict) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{23}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SavedVerdict) GetEndpoint() string {
@@ -2356,7 +2286,7 @@ type SavedDose struct {
 
 func (x *SavedDose) Reset() {
 	*x = SavedDose{}
-	mi := &file_ebb_v1_status_proto_msgTypes[24]
+	mi := &file_ebb_v1_status_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2368,7 +2298,7 @@ func (x *SavedDose) String() string {
 func (*SavedDose) ProtoMessage() {}
 
 func (x *SavedDose) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[24]
+	mi := &file_ebb_v1_status_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2381,7 +2311,7 @@ func (x *SavedDose) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedDose.ProtoReflect.Descriptor instead.
 func (*SavedDose) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{24}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SavedDose) GetPlan() string {
@@ -2431,7 +2361,7 @@ type SavedCell struct {
 
 func (x *SavedCell) Reset() {
 	*x = SavedCell{}
-	mi := &file_ebb_v1_status_proto_msgTypes[25]
+	mi := &file_ebb_v1_status_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2443,7 +2373,7 @@ func (x *SavedCell) String() string {
 func (*SavedCell) ProtoMessage() {}
 
 func (x *SavedCell) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[25]
+	mi := &file_ebb_v1_status_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2456,7 +2386,7 @@ func (x *SavedCell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedCell.ProtoReflect.Descriptor instead.
 func (*SavedCell) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{25}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SavedCell) GetName() string {
@@ -2496,7 +2426,7 @@ type SavedSignal struct {
 
 func (x *SavedSignal) Reset() {
 	*x = SavedSignal{}
-	mi := &file_ebb_v1_status_proto_msgTypes[26]
+	mi := &file_ebb_v1_status_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2508,7 +2438,7 @@ func (x *SavedSignal) String() string {
 func (*SavedSignal) ProtoMessage() {}
 
 func (x *SavedSignal) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[26]
+	mi := &file_ebb_v1_status_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2521,7 +2451,7 @@ func (x *SavedSignal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedSignal.ProtoReflect.Descriptor instead.
 func (*SavedSignal) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{26}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SavedSignal) GetEndpoint() string {
@@ -2581,7 +2511,7 @@ type SavedTail struct {
 
 func (x *SavedTail) Reset() {
 	*x = SavedTail{}
-	mi := &file_ebb_v1_status_proto_msgTypes[27]
+	mi := &file_ebb_v1_status_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2593,7 +2523,7 @@ func (x *SavedTail) String() string {
 func (*SavedTail) ProtoMessage() {}
 
 func (x *SavedTail) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[27]
+	mi := &file_ebb_v1_status_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2606,7 +2536,7 @@ func (x *SavedTail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedTail.ProtoReflect.Descriptor instead.
 func (*SavedTail) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{27}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SavedTail) GetEndpoint() string {
@@ -2682,7 +2612,7 @@ type SavedPlan struct {
 
 func (x *SavedPlan) Reset() {
 	*x = SavedPlan{}
-	mi := &file_ebb_v1_status_proto_msgTypes[28]
+	mi := &file_ebb_v1_status_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2694,7 +2624,7 @@ func (x *SavedPlan) String() string {
 func (*SavedPlan) ProtoMessage() {}
 
 func (x *SavedPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[28]
+	mi := &file_ebb_v1_status_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2707,7 +2637,7 @@ func (x *SavedPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedPlan.ProtoReflect.Descriptor instead.
 func (*SavedPlan) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{28}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SavedPlan) GetName() string {
@@ -2827,7 +2757,7 @@ type SavedPoolCost struct {
 
 func (x *SavedPoolCost) Reset() {
 	*x = SavedPoolCost{}
-	mi := &file_ebb_v1_status_proto_msgTypes[29]
+	mi := &file_ebb_v1_status_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2839,7 +2769,7 @@ func (x *SavedPoolCost) String() string {
 func (*SavedPoolCost) ProtoMessage() {}
 
 func (x *SavedPoolCost) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[29]
+	mi := &file_ebb_v1_status_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2852,7 +2782,7 @@ func (x *SavedPoolCost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedPoolCost.ProtoReflect.Descriptor instead.
 func (*SavedPoolCost) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{29}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SavedPoolCost) GetPool() string {
@@ -2891,7 +2821,7 @@ type SavedRetreat struct {
 
 func (x *SavedRetreat) Reset() {
 	*x = SavedRetreat{}
-	mi := &file_ebb_v1_status_proto_msgTypes[30]
+	mi := &file_ebb_v1_status_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2903,7 +2833,7 @@ func (x *SavedRetreat) String() string {
 func (*SavedRetreat) ProtoMessage() {}
 
 func (x *SavedRetreat) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[30]
+	mi := &file_ebb_v1_status_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2916,7 +2846,7 @@ func (x *SavedRetreat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedRetreat.ProtoReflect.Descriptor instead.
 func (*SavedRetreat) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{30}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SavedRetreat) GetAllowed() float64 {
@@ -2965,7 +2895,7 @@ type PlanCost struct {
 
 func (x *PlanCost) Reset() {
 	*x = PlanCost{}
-	mi := &file_ebb_v1_status_proto_msgTypes[31]
+	mi := &file_ebb_v1_status_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2977,7 +2907,7 @@ func (x *PlanCost) String() string {
 func (*PlanCost) ProtoMessage() {}
 
 func (x *PlanCost) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[31]
+	mi := &file_ebb_v1_status_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2990,7 +2920,7 @@ func (x *PlanCost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanCost.ProtoReflect.Descriptor instead.
 func (*PlanCost) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{31}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *PlanCost) GetName() string {
@@ -3066,7 +2996,7 @@ type SavedWithdrawal struct {
 
 func (x *SavedWithdrawal) Reset() {
 	*x = SavedWithdrawal{}
-	mi := &file_ebb_v1_status_proto_msgTypes[32]
+	mi := &file_ebb_v1_status_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3078,7 +3008,7 @@ func (x *SavedWithdrawal) String() string {
 func (*SavedWithdrawal) ProtoMessage() {}
 
 func (x *SavedWithdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[32]
+	mi := &file_ebb_v1_status_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3091,7 +3021,7 @@ func (x *SavedWithdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedWithdrawal.ProtoReflect.Descriptor instead.
 func (*SavedWithdrawal) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{32}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SavedWithdrawal) GetSegment() string {
@@ -3149,7 +3079,7 @@ type BrokenGuardrail struct {
 
 func (x *BrokenGuardrail) Reset() {
 	*x = BrokenGuardrail{}
-	mi := &file_ebb_v1_status_proto_msgTypes[33]
+	mi := &file_ebb_v1_status_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3161,7 +3091,7 @@ func (x *BrokenGuardrail) String() string {
 func (*BrokenGuardrail) ProtoMessage() {}
 
 func (x *BrokenGuardrail) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[33]
+	mi := &file_ebb_v1_status_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3174,7 +3104,7 @@ func (x *BrokenGuardrail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BrokenGuardrail.ProtoReflect.Descriptor instead.
 func (*BrokenGuardrail) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{33}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *BrokenGuardrail) GetOutcome() string {
@@ -3359,7 +3289,7 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
 	"\x05share\x18\x03 \x01(\x01R\x05share\x12\x16\n" +
-	"\x06detail\x18\x04 \x01(\tR\x06detail\"\xe9\x06\n" +
+	"\x06detail\x18\x04 \x01(\tR\x06detail\"\xb6\x06\n" +
 	"\vPolicyState\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12#\n" +
 	"\x05terms\x18\x02 \x01(\v2\r.ebb.v1.TermsR\x05terms\x12#\n" +
@@ -3387,21 +3317,14 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\fgate_lives_s\x18+ \x03(\rR\n" +
 	"gateLivesS\x120\n" +
 	"\bservices\x18( \x03(\v2\x14.ebb.v1.SavedServiceR\bservices\x12+\n" +
-	"\x11lists_withdrawals\x18) \x01(\bR\x10listsWithdrawals\x127\n" +
-	"\vcuts_across\x18, \x03(\v2\x16.ebb.v1.SavedCutAcrossR\n" +
-	"cutsAcrossJ\x04\b\f\x10\rJ\x04\b\x10\x10\x11J\x04\b\x11\x10\x12\"L\n" +
-	"\x0eSavedCutAcross\x12\"\n" +
-	"\x03cut\x18\x01 \x01(\v2\x10.ebb.v1.SavedCutR\x03cut\x12\x16\n" +
-	"\x06victim\x18\x02 \x01(\tR\x06victim\"\xb4\x02\n" +
+	"\x11lists_withdrawals\x18) \x01(\bR\x10listsWithdrawalsJ\x04\b\f\x10\rJ\x04\b\x10\x10\x11J\x04\b\x11\x10\x12J\x04\b,\x10-\"\x81\x02\n" +
 	"\n" +
 	"Belongings\x12'\n" +
 	"\x05plans\x18\x01 \x03(\v2\x11.ebb.v1.SavedPlanR\x05plans\x129\n" +
 	"\vwithdrawals\x18\x02 \x03(\v2\x17.ebb.v1.SavedWithdrawalR\vwithdrawals\x12.\n" +
 	"\bgovernor\x18\x03 \x01(\v2\x12.ebb.v1.SavedScopeR\bgovernor\x12'\n" +
 	"\x05pools\x18\x04 \x03(\v2\x11.ebb.v1.SavedPoolR\x05pools\x120\n" +
-	"\bfeatures\x18\x05 \x03(\v2\x14.ebb.v1.FeatureTermsR\bfeatures\x127\n" +
-	"\vcuts_across\x18\x06 \x03(\v2\x16.ebb.v1.SavedCutAcrossR\n" +
-	"cutsAcross\"M\n" +
+	"\bfeatures\x18\x05 \x03(\v2\x14.ebb.v1.FeatureTermsR\bfeaturesJ\x04\b\x06\x10\a\"M\n" +
 	"\fSavedService\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x05state\x18\x02 \x01(\v2\x13.ebb.v1.PolicyStateR\x05state\"<\n" +
@@ -3537,7 +3460,7 @@ func file_ebb_v1_status_proto_rawDescGZIP() []byte {
 }
 
 var file_ebb_v1_status_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ebb_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_ebb_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_ebb_v1_status_proto_goTypes = []any{
 	(HarmTest)(0),           // 0: ebb.v1.HarmTest
 	(*PolicyStatus)(nil),    // 1: ebb.v1.PolicyStatus
@@ -3557,31 +3480,30 @@ var file_ebb_v1_status_proto_goTypes = []any{
 	(*ZoneExplanation)(nil), // 15: ebb.v1.ZoneExplanation
 	(*Constraint)(nil),      // 16: ebb.v1.Constraint
 	(*PolicyState)(nil),     // 17: ebb.v1.PolicyState
-	(*SavedCutAcross)(nil),  // 18: ebb.v1.SavedCutAcross
-	(*Belongings)(nil),      // 19: ebb.v1.Belongings
-	(*SavedService)(nil),    // 20: ebb.v1.SavedService
-	(*GrantVersion)(nil),    // 21: ebb.v1.GrantVersion
-	(*SavedPool)(nil),       // 22: ebb.v1.SavedPool
-	(*SavedScope)(nil),      // 23: ebb.v1.SavedScope
-	(*SavedVerdict)(nil),    // 24: ebb.v1.SavedVerdict
-	(*SavedDose)(nil),       // 25: ebb.v1.SavedDose
-	(*SavedCell)(nil),       // 26: ebb.v1.SavedCell
-	(*SavedSignal)(nil),     // 27: ebb.v1.SavedSignal
-	(*SavedTail)(nil),       // 28: ebb.v1.SavedTail
-	(*SavedPlan)(nil),       // 29: ebb.v1.SavedPlan
-	(*SavedPoolCost)(nil),   // 30: ebb.v1.SavedPoolCost
-	(*SavedRetreat)(nil),    // 31: ebb.v1.SavedRetreat
-	(*PlanCost)(nil),        // 32: ebb.v1.PlanCost
-	(*SavedWithdrawal)(nil), // 33: ebb.v1.SavedWithdrawal
-	(*BrokenGuardrail)(nil), // 34: ebb.v1.BrokenGuardrail
-	nil,                     // 35: ebb.v1.PolicyStatus.ReasonsEntry
-	(*CutStatus)(nil),       // 36: ebb.v1.CutStatus
-	(PlanMode)(0),           // 37: ebb.v1.PlanMode
-	(*ValueTerms)(nil),      // 38: ebb.v1.ValueTerms
-	(*Terms)(nil),           // 39: ebb.v1.Terms
+	(*Belongings)(nil),      // 18: ebb.v1.Belongings
+	(*SavedService)(nil),    // 19: ebb.v1.SavedService
+	(*GrantVersion)(nil),    // 20: ebb.v1.GrantVersion
+	(*SavedPool)(nil),       // 21: ebb.v1.SavedPool
+	(*SavedScope)(nil),      // 22: ebb.v1.SavedScope
+	(*SavedVerdict)(nil),    // 23: ebb.v1.SavedVerdict
+	(*SavedDose)(nil),       // 24: ebb.v1.SavedDose
+	(*SavedCell)(nil),       // 25: ebb.v1.SavedCell
+	(*SavedSignal)(nil),     // 26: ebb.v1.SavedSignal
+	(*SavedTail)(nil),       // 27: ebb.v1.SavedTail
+	(*SavedPlan)(nil),       // 28: ebb.v1.SavedPlan
+	(*SavedPoolCost)(nil),   // 29: ebb.v1.SavedPoolCost
+	(*SavedRetreat)(nil),    // 30: ebb.v1.SavedRetreat
+	(*PlanCost)(nil),        // 31: ebb.v1.PlanCost
+	(*SavedWithdrawal)(nil), // 32: ebb.v1.SavedWithdrawal
+	(*BrokenGuardrail)(nil), // 33: ebb.v1.BrokenGuardrail
+	nil,                     // 34: ebb.v1.PolicyStatus.ReasonsEntry
+	(*CutStatus)(nil),       // 35: ebb.v1.CutStatus
+	(PlanMode)(0),           // 36: ebb.v1.PlanMode
+	(*ValueTerms)(nil),      // 37: ebb.v1.ValueTerms
+	(*Terms)(nil),           // 38: ebb.v1.Terms
+	(*FeatureTerms)(nil),    // 39: ebb.v1.FeatureTerms
 	(*SavedCut)(nil),        // 40: ebb.v1.SavedCut
-	(*FeatureTerms)(nil),    // 41: ebb.v1.FeatureTerms
-	(*CellCutoff)(nil),      // 42: ebb.v1.CellCutoff
+	(*CellCutoff)(nil),      // 41: ebb.v1.CellCutoff
 }
 var file_ebb_v1_status_proto_depIdxs = []int32{
 	2,  // 0: ebb.v1.PolicyStatus.endpoints:type_name -> ebb.v1.EndpointStatus
@@ -3590,55 +3512,52 @@ var file_ebb_v1_status_proto_depIdxs = []int32{
 	7,  // 3: ebb.v1.PolicyStatus.advice:type_name -> ebb.v1.Advice
 	5,  // 4: ebb.v1.PolicyStatus.caps:type_name -> ebb.v1.CapStatus
 	10, // 5: ebb.v1.PolicyStatus.plans:type_name -> ebb.v1.PlanStatus
-	35, // 6: ebb.v1.PolicyStatus.reasons:type_name -> ebb.v1.PolicyStatus.ReasonsEntry
-	36, // 7: ebb.v1.PolicyStatus.cuts:type_name -> ebb.v1.CutStatus
+	34, // 6: ebb.v1.PolicyStatus.reasons:type_name -> ebb.v1.PolicyStatus.ReasonsEntry
+	35, // 7: ebb.v1.PolicyStatus.cuts:type_name -> ebb.v1.CutStatus
 	4,  // 8: ebb.v1.PolicyStatus.stores:type_name -> ebb.v1.StoreStatus
 	8,  // 9: ebb.v1.Advice.curve:type_name -> ebb.v1.ValuePoint
 	7,  // 10: ebb.v1.AdviceList.advice:type_name -> ebb.v1.Advice
-	37, // 11: ebb.v1.PlanStatus.mode:type_name -> ebb.v1.PlanMode
+	36, // 11: ebb.v1.PlanStatus.mode:type_name -> ebb.v1.PlanMode
 	12, // 12: ebb.v1.PlanStatus.stages:type_name -> ebb.v1.StageStatus
 	13, // 13: ebb.v1.PlanStatus.segments:type_name -> ebb.v1.SegmentStatus
 	11, // 14: ebb.v1.PlanStatus.troubles:type_name -> ebb.v1.TroubleStatus
-	38, // 15: ebb.v1.SegmentStatus.value:type_name -> ebb.v1.ValueTerms
+	37, // 15: ebb.v1.SegmentStatus.value:type_name -> ebb.v1.ValueTerms
 	16, // 16: ebb.v1.Explanation.constraints:type_name -> ebb.v1.Constraint
 	15, // 17: ebb.v1.Explanation.zones:type_name -> ebb.v1.ZoneExplanation
 	16, // 18: ebb.v1.ZoneExplanation.constraint:type_name -> ebb.v1.Constraint
-	39, // 19: ebb.v1.PolicyState.terms:type_name -> ebb.v1.Terms
-	22, // 20: ebb.v1.PolicyState.pools:type_name -> ebb.v1.SavedPool
-	28, // 21: ebb.v1.PolicyState.tails:type_name -> ebb.v1.SavedTail
-	29, // 22: ebb.v1.PolicyState.plans:type_name -> ebb.v1.SavedPlan
-	33, // 23: ebb.v1.PolicyState.withdrawals:type_name -> ebb.v1.SavedWithdrawal
-	23, // 24: ebb.v1.PolicyState.governor:type_name -> ebb.v1.SavedScope
-	21, // 25: ebb.v1.PolicyState.horizon:type_name -> ebb.v1.GrantVersion
-	20, // 26: ebb.v1.PolicyState.services:type_name -> ebb.v1.SavedService
-	18, // 27: ebb.v1.PolicyState.cuts_across:type_name -> ebb.v1.SavedCutAcross
-	40, // 28: ebb.v1.SavedCutAcross.cut:type_name -> ebb.v1.SavedCut
-	29, // 29: ebb.v1.Belongings.plans:type_name -> ebb.v1.SavedPlan
-	33, // 30: ebb.v1.Belongings.withdrawals:type_name -> ebb.v1.SavedWithdrawal
-	23, // 31: ebb.v1.Belongings.governor:type_name -> ebb.v1.SavedScope
-	22, // 32: ebb.v1.Belongings.pools:type_name -> ebb.v1.SavedPool
-	41, // 33: ebb.v1.Belongings.features:type_name -> ebb.v1.FeatureTerms
-	18, // 34: ebb.v1.Belongings.cuts_across:type_name -> ebb.v1.SavedCutAcross
-	17, // 35: ebb.v1.SavedService.state:type_name -> ebb.v1.PolicyState
-	0,  // 36: ebb.v1.SavedPool.cut_by:type_name -> ebb.v1.HarmTest
-	40, // 37: ebb.v1.SavedScope.cuts:type_name -> ebb.v1.SavedCut
-	27, // 38: ebb.v1.SavedScope.signals:type_name -> ebb.v1.SavedSignal
-	24, // 39: ebb.v1.SavedScope.verdicts:type_name -> ebb.v1.SavedVerdict
-	25, // 40: ebb.v1.SavedVerdict.doses:type_name -> ebb.v1.SavedDose
-	23, // 41: ebb.v1.SavedCell.scope:type_name -> ebb.v1.SavedScope
-	42, // 42: ebb.v1.SavedCell.cutoffs:type_name -> ebb.v1.CellCutoff
-	32, // 43: ebb.v1.SavedPlan.imported:type_name -> ebb.v1.PlanCost
-	31, // 44: ebb.v1.SavedPlan.retreat:type_name -> ebb.v1.SavedRetreat
-	36, // 45: ebb.v1.SavedPlan.cell_cuts:type_name -> ebb.v1.CutStatus
-	40, // 46: ebb.v1.SavedPlan.cuts:type_name -> ebb.v1.SavedCut
-	30, // 47: ebb.v1.SavedPlan.pool_costs:type_name -> ebb.v1.SavedPoolCost
-	30, // 48: ebb.v1.PlanCost.pool_costs:type_name -> ebb.v1.SavedPoolCost
-	34, // 49: ebb.v1.SavedWithdrawal.guardrails:type_name -> ebb.v1.BrokenGuardrail
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	38, // 19: ebb.v1.PolicyState.terms:type_name -> ebb.v1.Terms
+	21, // 20: ebb.v1.PolicyState.pools:type_name -> ebb.v1.SavedPool
+	27, // 21: ebb.v1.PolicyState.tails:type_name -> ebb.v1.SavedTail
+	28, // 22: ebb.v1.PolicyState.plans:type_name -> ebb.v1.SavedPlan
+	32, // 23: ebb.v1.PolicyState.withdrawals:type_name -> ebb.v1.SavedWithdrawal
+	22, // 24: ebb.v1.PolicyState.governor:type_name -> ebb.v1.SavedScope
+	20, // 25: ebb.v1.PolicyState.horizon:type_name -> ebb.v1.GrantVersion
+	19, // 26: ebb.v1.PolicyState.services:type_name -> ebb.v1.SavedService
+	28, // 27: ebb.v1.Belongings.plans:type_name -> ebb.v1.SavedPlan
+	32, // 28: ebb.v1.Belongings.withdrawals:type_name -> ebb.v1.SavedWithdrawal
+	22, // 29: ebb.v1.Belongings.governor:type_name -> ebb.v1.SavedScope
+	21, // 30: ebb.v1.Belongings.pools:type_name -> ebb.v1.SavedPool
+	39, // 31: ebb.v1.Belongings.features:type_name -> ebb.v1.FeatureTerms
+	17, // 32: ebb.v1.SavedService.state:type_name -> ebb.v1.PolicyState
+	0,  // 33: ebb.v1.SavedPool.cut_by:type_name -> ebb.v1.HarmTest
+	40, // 34: ebb.v1.SavedScope.cuts:type_name -> ebb.v1.SavedCut
+	26, // 35: ebb.v1.SavedScope.signals:type_name -> ebb.v1.SavedSignal
+	23, // 36: ebb.v1.SavedScope.verdicts:type_name -> ebb.v1.SavedVerdict
+	24, // 37: ebb.v1.SavedVerdict.doses:type_name -> ebb.v1.SavedDose
+	22, // 38: ebb.v1.SavedCell.scope:type_name -> ebb.v1.SavedScope
+	41, // 39: ebb.v1.SavedCell.cutoffs:type_name -> ebb.v1.CellCutoff
+	31, // 40: ebb.v1.SavedPlan.imported:type_name -> ebb.v1.PlanCost
+	30, // 41: ebb.v1.SavedPlan.retreat:type_name -> ebb.v1.SavedRetreat
+	35, // 42: ebb.v1.SavedPlan.cell_cuts:type_name -> ebb.v1.CutStatus
+	40, // 43: ebb.v1.SavedPlan.cuts:type_name -> ebb.v1.SavedCut
+	29, // 44: ebb.v1.SavedPlan.pool_costs:type_name -> ebb.v1.SavedPoolCost
+	29, // 45: ebb.v1.PlanCost.pool_costs:type_name -> ebb.v1.SavedPoolCost
+	33, // 46: ebb.v1.SavedWithdrawal.guardrails:type_name -> ebb.v1.BrokenGuardrail
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_status_proto_init() }
@@ -3649,15 +3568,15 @@ func file_ebb_v1_status_proto_init() {
 	file_ebb_v1_features_proto_init()
 	file_ebb_v1_terms_proto_init()
 	file_ebb_v1_status_proto_msgTypes[9].OneofWrappers = []any{}
-	file_ebb_v1_status_proto_msgTypes[28].OneofWrappers = []any{}
-	file_ebb_v1_status_proto_msgTypes[31].OneofWrappers = []any{}
+	file_ebb_v1_status_proto_msgTypes[27].OneofWrappers = []any{}
+	file_ebb_v1_status_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ebb_v1_status_proto_rawDesc), len(file_ebb_v1_status_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   35,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

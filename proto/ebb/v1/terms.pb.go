@@ -455,8 +455,10 @@ type SavedCut struct {
 	Harmful float64 `protobuf:"fixed64,5,opt,name=harmful,proto3" json:"harmful,omitempty"`
 	Whole   float64 `protobuf:"fixed64,6,opt,name=whole,proto3" json:"whole,omitempty"`
 	// How often the harm has been confirmed.
-	Strikes       uint32  `protobuf:"varint,7,opt,name=strikes,proto3" json:"strikes,omitempty"`
-	RestS         float64 `protobuf:"fixed64,8,opt,name=rest_s,json=restS,proto3" json:"rest_s,omitempty"`
+	Strikes uint32  `protobuf:"varint,7,opt,name=strikes,proto3" json:"strikes,omitempty"`
+	RestS   float64 `protobuf:"fixed64,8,opt,name=rest_s,json=restS,proto3" json:"rest_s,omitempty"`
+	// For harm to another service: the endpoint that suffered, as SERVICE/ENDPOINT.
+	Victim        string `protobuf:"bytes,9,opt,name=victim,proto3" json:"victim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -545,6 +547,13 @@ func (x *SavedCut) GetRestS() float64 {
 		return x.RestS
 	}
 	return 0
+}
+
+func (x *SavedCut) GetVictim() string {
+	if x != nil {
+		return x.Victim
+	}
+	return ""
 }
 
 // CellTerms is what a dispatcher adds to the leader's terms for its own clients. It can only allow less.
@@ -1791,7 +1800,7 @@ const file_ebb_v1_terms_proto_rawDesc = "" +
 	"\x05local\x18\t \x01(\bR\x05local\x12*\n" +
 	"\alasting\x18\n" +
 	" \x01(\v2\x10.ebb.v1.SavedCutR\alasting\x12\x18\n" +
-	"\aversion\x18\v \x01(\tR\aversion\"\xcd\x01\n" +
+	"\aversion\x18\v \x01(\tR\aversion\"\xe5\x01\n" +
 	"\bSavedCut\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\tR\x04plan\x12\x1a\n" +
 	"\bendpoint\x18\x02 \x01(\tR\bendpoint\x12\x1a\n" +
@@ -1800,7 +1809,8 @@ const file_ebb_v1_terms_proto_rawDesc = "" +
 	"\aharmful\x18\x05 \x01(\x01R\aharmful\x12\x14\n" +
 	"\x05whole\x18\x06 \x01(\x01R\x05whole\x12\x18\n" +
 	"\astrikes\x18\a \x01(\rR\astrikes\x12\x15\n" +
-	"\x06rest_s\x18\b \x01(\x01R\x05restS\"\xb3\x01\n" +
+	"\x06rest_s\x18\b \x01(\x01R\x05restS\x12\x16\n" +
+	"\x06victim\x18\t \x01(\tR\x06victim\"\xb3\x01\n" +
 	"\tCellTerms\x12%\n" +
 	"\x04cuts\x18\x01 \x03(\v2\x11.ebb.v1.CutStatusR\x04cuts\x12\x1a\n" +
 	"\btroubled\x18\x02 \x03(\tR\btroubled\x12,\n" +
