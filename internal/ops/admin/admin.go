@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -36,6 +37,8 @@ var lastWins = []ebbv1.ChangeKind{ebbv1.ChangeKind_CHANGE_KIND_CONFIG, ebbv1.Cha
 type Client struct {
 	conn *leaderConn
 	rpc  ebbv1.AdminClient
+	// made is the number of a change that this client has made, usually its last.
+	made atomic.Uint64
 }
 
 // Dial returns a client of the cluster t.Cluster, or if that is empty, of the one that [identity.Sole] finds at addrs.
@@ -146,41 +149,23 @@ func (c *Client) change(ctx context.Context, by Author, req *ebbv1.ChangeRequest
 // before it, so that a request which is given up and arrives late can undo nothing. A resume or a limit that is overtaken fails with Aborted.
 func (c *Client) Change(ctx context.Context, req *ebbv1.ChangeRequest) (*ebbv1.ChangeResponse, error) {
 	req.Who, req.Why = strings.ToValidUTF8(req.GetWho(), "\uFFFD"), strings.ToValidUTF8(req.GetWhy(), "\uFFFD")
-	if kind := req.GetKind(); kind == ebbv1.ChangeKind_CHANGE_KIND_STOP || kind == ebbv1.ChangeKind_CHANGE_KIND_SCOPED_STOP {
-		return c.rpc.Change(ctx, req)
-	}
+	stops := req.GetKind() == ebbv1.ChangeKind_CHANGE_KIND_STOP || req.GetKind() == ebbv1.ChangeKind_CHANGE_KIND_SCOPED_STOP
 	for {
-		if seen, err := c.lastChangeBefore(ctx, time.Now()); err == nil {
-			req.Seen = &seen
-		} else if status.Code(err) != codes.Unimplemented { // A leader of 0.4 takes the change without.
-			return nil, err
+		if !stops {
+			if seen, err := c.lastSeen(ctx); err == nil {
+				req.Seen = &seen
+			} else if status.Code(err) != codes.Unimplemented { // A leader of 0.4 takes the change without.
+				return nil, err
+			}
 		}
 		resp, err := c.rpc.Change(ctx, req)
+		if err == nil {
+			c.made.Store(resp.GetChange().GetNumber())
+		}
 		if status.Code(err) != codes.Aborted || !slices.Contains(lastWins, req.GetKind()) {
 			return resp, err
 		}
 	}
-}
-
-// mostOvertaking is far more changes than are made while one command waits.
-const mostOvertaking = 100
-
-// lastChangeBefore leaves out the changes that were made while this very question was on its way. A change counts as that
-// only if it is later by this machine's clock and by the leader's too, so a clock that is wrong can add no older one.
-func (c *Client) lastChangeBefore(ctx context.Context, asked time.Time) (uint64, error) {
-	controls, err := c.rpc.GetControls(ctx, &ebbv1.GetControlsRequest{})
-	if err != nil {
-		return 0, err
-	}
-	last, askedMs := controls.GetLastChange(), max(asked.UnixMilli(), controls.GetUnixMs()-time.Since(asked).Milliseconds())
-	changes, err := c.History(ctx, last+1, mostOvertaking)
-	for _, change := range changes {
-		if change.GetUnixMs() <= askedMs || change.GetUnixMs() > controls.GetUnixMs() { // The latter was timed by a clock that ran ahead.
-			break
-		}
-		last = change.GetNumber() - 1
-	}
-	return last, err
 }
 
 // Bequest returns what an import takes from the controllers. It works on a retired cluster too.

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/lanternfeed/ebb/internal/ops/admin"
+	"github.com/lanternfeed/ebb/internal/ops/server"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 	"github.com/lanternfeed/ebb/transport"
 )
@@ -50,7 +51,16 @@ func TestAChangeThatArrivesLateUndoesNothing(t *testing.T) {
 
 func TestAResumeWhoseLinkStallsLiftsNoLaterStop(t *testing.T) {
 	t.Parallel()
-	n := pilot(t, transport.Config{})
+	for _, ahead := range []time.Duration{0, time.Hour, -time.Hour} {
+		t.Run("the operator's clock is ahead by "+ahead.String(), func(t *testing.T) { resumeOverAStalledLink(t, ahead) })
+	}
+}
+
+func resumeOverAStalledLink(t *testing.T, ahead time.Duration) {
+	n := start(t, server.Config{
+		Controller: true, Ledger: true, Relay: true, Bootstrap: true, InitialConfig: []byte(testConfig),
+		WallClock: func() time.Time { return time.Now().Add(-ahead) },
+	})
 	cluster, ctx := dial(t, transport.Config{}, n.Addr()), within(t)
 	must(cluster.Stop(ctx, admin.Author{}))(t)
 	hop := must(net.Listen("tcp", "127.0.0.1:0"))(t)
