@@ -41,6 +41,8 @@ func (s *Server) checkAddressee(ctx context.Context, method string) (err error) 
 	}
 	if s.controller != nil {
 		err = identity.Check(ctx, identity.Controller, s.controller.Group().ID())
+	} else if strings.HasPrefix(method, "/"+ebbv1.Ledger_ServiceDesc.ServiceName+"/") {
+		err = identity.Check(ctx, identity.Controller, s.ID().Controller)
 	}
 	if s.ledger != nil && err == nil {
 		err = identity.Check(ctx, identity.Ledger, s.ledger.Group().ID())

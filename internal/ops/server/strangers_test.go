@@ -205,3 +205,32 @@ func TestAMemberWithStaleFlagsAndNoIDCallsTheClusterOfItsFolder(t *testing.T) {
 		t.Errorf("it follows %s and %s, in the cluster %v", ledger, controller, n.ID())
 	}
 }
+
+func TestWithNoIDAnotherClustersLedgerAtTheLedgersAddressTakesNoRecord(t *testing.T) {
+	t.Parallel()
+	for name, startOther := range map[string]func(*testing.T) *node{
+		"beside its controller": func(t *testing.T) *node { return pilot(t, plain) },
+		"apart": func(t *testing.T) *node {
+			controller := start(t, server.Config{Controller: true, Bootstrap: true})
+			return start(t, server.Config{Ledger: true, Bootstrap: true, Controllers: []string{controller.Addr()}})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			other := startOther(t)
+			await(t, "the other ledger leads", func() bool { return other.ID().Controller.Known() && other.Stats().Ledger.GetLeader() })
+			own := start(t, server.Config{Controller: true, Relay: true, Bootstrap: true, Ledgers: []string{other.Addr()}})
+			c := startClient(t, plain, own.RelayAddr())
+			await(t, "the client has the key", func() bool { return c.Signer() != nil })
+			await(t, "the record is turned away as a stranger's", func() bool {
+				brief, cancel := context.WithTimeout(t.Context(), 4*time.Second)
+				defer cancel()
+				err := c.Record(brief, issue(c.Signer()), 1)
+				if err == nil || other.Stats().Ledger.GetRows() > 0 {
+					t.Fatalf("Record returned %v, and the other ledger has %v", err, other.Stats().Ledger)
+				}
+				return strings.Contains(err.Error(), identity.ErrStranger.Error())
+			})
+		})
+	}
+}

@@ -78,7 +78,16 @@ func (g *Guard) Admit(ctx context.Context, given []string, addr string, conn grp
 			return nil, err
 		}
 	}
-	return Address(ctx, g.Group, g.own()), nil
+	return Address(g.fromCluster(ctx), g.Group, g.own()), nil
+}
+
+// fromCluster tells a ledger whose controllers the caller follows. The two halves of an id that was not given are
+// learned apart, so they may be of different clusters.
+func (g *Guard) fromCluster(ctx context.Context) context.Context {
+	if controllers := g.Pin.ID().Controller; g.Group == Ledger && controllers.Known() {
+		return Address(ctx, Controller, controllers)
+	}
+	return ctx
 }
 
 // Address returns a context whose calls only the group's nodes accept, if the group is known.
