@@ -39,6 +39,7 @@ func fillLedgerFrom(t *testing.T, addr string, n int, seed uint64) {
 	client := must(ledgerclient.New(ledgerclient.Config{Addrs: []string{addr}, Key: func() []byte { return key }}))
 	defer client.Close()
 	w, signer := upliftest.NewWorld(seed), token.NewSigner(key)
+	signer.SetSealing(false) // The ledger may be of an earlier release.
 	w.Users, w.Sticky, w.Holdout = 100_000, 0.05, 0.3
 	var entries []*pb.LedgerEntry
 	for range n {

@@ -62,7 +62,9 @@ func TestInARollingUpgradeAndBackEveryMemberGivesTheSameValue(t *testing.T) {
 		all.awaitWhole()
 	}
 	recordNamed := func() error {
-		signed := token.NewSigner(key).Issue(token.Assignment{Issued: time.Now().Unix(), SampleRate: 1}, "")
+		signer := token.NewSigner(key)
+		signer.SetSealing(false) // As for any client while a ledger node is old.
+		signed := signer.Issue(token.Assignment{Issued: time.Now().Unix(), SampleRate: 1}, "")
 		return ledgerclient.Refusal(must(ledger.Append(t.Context(), []*pb.LedgerEntry{ledgerclient.Entry(signed, "clicks", 1)}))[0])
 	}
 
