@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -19,12 +20,13 @@ import (
 	"github.com/lanternfeed/ebb/internal/host/conduit"
 )
 
+// awaitHolds waits for their plans too. Baseline may answer before its plan begins, and only then does a hold give way.
 func awaitHolds(t *testing.T, f *Front, holds int) {
 	t.Helper()
 	eventually(t, "the holds", func() bool {
 		f.pools.mu.Lock()
 		defer f.pools.mu.Unlock()
-		return len(f.pools.holds) == holds
+		return len(f.pools.holds) == holds && !slices.ContainsFunc(f.pools.holds, func(x *exchange) bool { return !x.call.planned.Load() })
 	})
 }
 
