@@ -41,3 +41,29 @@ With one pair on each side, `thin-traffic` went from 0.792 to 0.736, `lopsided-r
 | 3 | 0.5 | Inconclusive | 1.13 | 0.573 | 115 |
 
 These are too noisy to show a cost. The window of 3.92, in which 9% of baseline replies were over the limit, came with almost no stolen time, and has not been traced.
+
+## Each call, and the ledger's throughput
+
+8d8512fb and 511f6273 ran in turn on a 32-core AMD EPYC VM, once to warm up and then three times each. Its host was busy during the first of the three, for both. Each entry gives all three runs.
+
+```sh
+go test . -run xx -bench '^BenchmarkDo$' -benchtime 1s -cpu 1,4
+go test ./internal/value/token -run xx -bench . -cpu 1
+go test ./cmd/ebb -run xx -bench 'FrontOverhead|ProxyBaseline' -benchtime 1500x
+go run ./lab/ledgerload --rate 0 --batch 2000 --for 20s
+```
+
+| What | 0.4 | 0.5 |
+|---|---|---|
+| `Do` with no attempt, on one core, ns/op | 4,877; 3,903; 2,382 | 10,110; 4,721; 4,603 |
+| The same, on four cores | 1,400; 1,209; 671 | 7,191; 4,523; 4,696 |
+| A token's `Issue`, ns | 889; 637; 637 | 1,103; 864; 798 |
+| Its `Verify`, ns | 546; 549; 502 | 794; 586; 593 |
+| What the front adds over HTTP/1, µs | 538; 461; 353 | 564; 340; 318 |
+| The same, over gRPC | 608; 406; 333 | 524; 319; 314 |
+| What the proxy adds, µs | 550; 420; 344 | 491; 320; 316 |
+| The ledger's peak, thousands of records a second | 336; 455; 557 | 270; 394; 422 |
+
+`Do` takes about twice as long, and no longer gains from more cores, so a process makes at most about 200,000 calls a second. The likely cause is the one lock around its count of requests in progress.
+The sidecars cost no more. The ledger's median peak is 13% lower, and its best run 24%. That load also issues the tokens, which are now encrypted and longer.
+The warm-up of 0.5 lost 181 s to the host, and reached only 161,000 records a second.
