@@ -32,7 +32,7 @@ func (s *store) adoptIfNewer(db pebble.Reader, batch *pebble.Batch, sum []byte, 
 	if err != nil || adoption[0] != adoptionDone {
 		return adoption, err
 	}
-	return adoption, batch.Set(tableDate.key(), encode(&date), nil)
+	return adoption, errors.Join(batch.Set(tableDate.key(), encode(&date), nil), batch.Set(adoptedClockKey(), encode(&s.meta.Clock), nil))
 }
 
 // adopt takes the uploaded estimators, unless their clock is before notBefore or this ledger has
@@ -51,9 +51,14 @@ func (s *store) adopt(db pebble.Reader, batch *pebble.Batch, sum []byte, notBefo
 	case restored.decode(saved) != nil:
 		return []byte{adoptionDeclined}, nil
 	}
-	clock := max(restored.unknown.Now(), restored.zero.Now())
+	clock := restored.clock()
 	if clock < notBefore {
 		return []byte{adoptionDeclined}, nil
+	}
+	restored.unknown.Restored()
+	restored.zero.Restored()
+	for _, f := range restored.kept() {
+		f.Estimator.Restored()
 	}
 	s.estimators, s.meta.Clock, s.countedBefore = restored, clock, prunedBefore
 	return []byte{adoptionDone}, errors.Join(batch.Set(tableCounted.key(), encode(&prunedBefore), nil), s.checkpoint(batch))

@@ -28,6 +28,9 @@ func newEstimators() estimators {
 	return estimators{unknown: uplift.New(false), zero: uplift.New(true)}
 }
 
+// clock is for how long they have learned.
+func (e *estimators) clock() time.Duration { return max(e.unknown.Now(), e.zero.Now()) }
+
 // observe does nothing if the estimators have not been loaded.
 func (e *estimators) observe(at time.Duration, rows *block.Block, counted func(token.ID) (bool, error)) error {
 	if at == 0 || e.zero == nil {

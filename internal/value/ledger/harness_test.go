@@ -302,3 +302,11 @@ func learned(e *ebbv1.Estimates, err error) *ebbv1.Estimates {
 	must(e, err).SharesControls = false
 	return e
 }
+
+// asRestored is what a backup of the estimates says, until there are new records: the same, but that it acquits no plan.
+func asRestored(e *ebbv1.Estimates, err error) *ebbv1.Estimates {
+	for _, c := range learned(e, err).Estimates {
+		c.Unproven, c.HelpsAnyway = true, false
+	}
+	return e
+}

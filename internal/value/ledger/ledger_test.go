@@ -117,7 +117,7 @@ func TestABackupRestoresToTheSameRecordsAndEstimates(t *testing.T) {
 	to.start(to.all()...)
 	to.requireEverywhere(s.want)
 	for _, zero := range []bool{false, true} {
-		got, want := learned(to.client.Estimates(ctx, zero)), learned(from.client.Estimates(ctx, zero))
+		got, want := learned(to.client.Estimates(ctx, zero)), asRestored(from.client.Estimates(ctx, zero))
 		if !proto.Equal(got, want) || len(want.Estimates) != 9 {
 			t.Errorf("estimates %v, want %v", got, want)
 		}

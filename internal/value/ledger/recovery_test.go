@@ -37,7 +37,7 @@ func TestALedgerThatIsMadeAnewTakesItsOwnBackupsEstimates(t *testing.T) {
 	if restore(lost, time.Hour) {
 		t.Error("it took another cluster's")
 	}
-	if !restore(anew, time.Hour) || !proto.Equal(learned(anew.client.Estimates(patient(t), false)), learned(lost.client.Estimates(patient(t), false))) {
+	if !restore(anew, time.Hour) || !proto.Equal(learned(anew.client.Estimates(patient(t), false)), asRestored(lost.client.Estimates(patient(t), false))) {
 		t.Error("the estimates are not its backup's")
 	}
 	if !restore(anew, 30*time.Minute) {
@@ -56,8 +56,13 @@ func TestALedgerThatIsMadeAnewTakesItsOwnBackupsEstimates(t *testing.T) {
 		anew.send(entries)
 		must(0, service{Node: anew.hosts[0].node}.forgetStart(patient(t))) // A proof takes time, and this adds a minute.
 	}
-	if restore(anew, time.Minute) {
-		t.Error("it gave up its own proof of harm")
+	if !restore(anew, time.Minute) {
+		t.Error("a proof of harm kept it from the backup's")
+	}
+	for _, e := range must(anew.client.Estimates(patient(t), false)).Estimates {
+		if !e.Unproven || e.HelpsAnyway {
+			t.Errorf("the backup would end a withdrawal: %v", e)
+		}
 	}
 }
 

@@ -48,7 +48,7 @@ func TestBackupsRestoreAlikeInEitherOrder(t *testing.T) {
 			}
 		}
 		to.requireEverywhere(late.want)
-		if !proto.Equal(learned(to.client.Estimates(ctx, false)), learned(from.client.Estimates(ctx, false))) {
+		if !proto.Equal(learned(to.client.Estimates(ctx, false)), asRestored(from.client.Estimates(ctx, false))) {
 			t.Error("the estimates are not the newer backup's")
 		}
 		to.send(entries) // Duplicates, now that it holds them.
@@ -87,7 +87,7 @@ func TestTheNewerOfTwoLedgersBackupsStandsHoweverTheyAreRestored(t *testing.T) {
 			both.Go(func() { to.restore(older) })
 			both.Wait()
 		}
-		if !proto.Equal(learned(to.client.Estimates(patient(t), false)), learned(next.client.Estimates(patient(t), false))) {
+		if !proto.Equal(learned(to.client.Estimates(patient(t), false)), asRestored(next.client.Estimates(patient(t), false))) {
 			t.Error("the estimates are not the newer backup's")
 		}
 	}
@@ -106,7 +106,7 @@ func TestTokensDatedInTheFutureDoNotMakeABackupTheNewer(t *testing.T) {
 		to := newCluster(t, 1)
 		to.restore(order[0])
 		to.restore(order[1])
-		if !proto.Equal(learned(to.client.Estimates(patient(t), false)), learned(next.client.Estimates(patient(t), false))) {
+		if !proto.Equal(learned(to.client.Estimates(patient(t), false)), asRestored(next.client.Estimates(patient(t), false))) {
 			t.Error("the estimates are not the newer backup's")
 		}
 	}

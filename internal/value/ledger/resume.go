@@ -8,15 +8,14 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/lanternfeed/ebb/internal/value/ledger/block"
-	"github.com/lanternfeed/ebb/internal/value/uplift"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
 // A ledger that is made anew gets live records before its backup can be restored. It gives up youngFor of learning for the backup's.
 const youngFor = 24 * time.Hour
 
-// yieldsTo reports whether the ledger is live but young, has the id of the one that made a backup, and has proved no harm
-// that the backup lacks. Once it has adopted one, it yields only to others from before then.
+// yieldsTo reports whether the ledger is live but young, and has the id of the one that made a backup. Once it has adopted one,
+// it yields only to others from before then that have learned for no less long, which its own early backups have not.
 func (s service) yieldsTo(ctx context.Context, end *ebbv1.ScanEnd) bool {
 	m, now := s.machine.meta.Load(), s.surelyNow()
 	if end.GetMadeBy() != s.Info().FoundedAs || m.Stamp == 0 || s.group.CatchUp(ctx) != nil {
@@ -24,29 +23,22 @@ func (s service) yieldsTo(ctx context.Context, end *ebbv1.ScanEnd) bool {
 	}
 	backup := newEstimators()
 	var at int64
+	var adopted time.Duration
 	err := s.group.View(ctx, func(_ context.Context, db pebble.Reader) error {
 		if errors.Is(get(db, tableDate.key(), decode(new(int64))), pebble.ErrNotFound) && m.Clock <= youngFor {
 			at = now
 		}
 		saved, err := uploaded(db)
-		return errors.Join(err, backup.decode(saved), getIfPresent(db, resumedKey(), decode(&at)))
+		return errors.Join(err, backup.decode(saved), getIfPresent(db, resumedKey(), decode(&at)), getIfPresent(db, adoptedClockKey(), decode(&adopted)))
 	})
-	if err != nil || end.GetNewest() > at || now-at > int64(youngFor.Seconds()) {
-		return false
-	}
-	known := backup.provenHarms()
-	s.machine.mu.Lock()
-	defer s.machine.mu.Unlock()
-	for cell := range s.machine.store.estimators.provenHarms() {
-		if !known[cell] {
-			return false
-		}
-	}
-	return true
+	return err == nil && end.GetNewest() <= at && now-at <= int64(youngFor.Seconds()) && backup.clock() >= adopted
 }
 
 // resumedKey is that of the Unix time when the ledger first went on from a backup's estimators.
 func resumedKey() []byte { return tableDate.key(0) }
+
+// adoptedClockKey is that of the clock of the last estimators that it adopted.
+func adoptedClockKey() []byte { return tableDate.key(1) }
 
 // noteResuming comes before each live batch.
 func (s *store) noteResuming(db pebble.Reader, batch *pebble.Batch, stamp time.Duration) error {
@@ -58,22 +50,6 @@ func (s *store) noteResuming(db pebble.Reader, batch *pebble.Batch, stamp time.D
 		return err
 	}
 	return batch.Set(resumedKey(), encode(new(int64(stamp/time.Second))), nil)
-}
-
-// provenHarms is the set of cells in which any outcome is proved to fall.
-func (e *estimators) provenHarms() map[uplift.Cell]bool {
-	all, harms := []*uplift.Estimator{e.unknown, e.zero}, map[uplift.Cell]bool{}
-	for _, f := range e.named {
-		all = append(all, f.Estimator)
-	}
-	for _, estimator := range all {
-		for _, c := range estimator.Clone().Estimates().Estimates {
-			if c.HarmsServed || c.High < 0 && !c.HarmUnproven {
-				harms[uplift.Cell{Segment: c.Segment, Plan: c.Plan, Version: c.Version}] = true
-			}
-		}
-	}
-	return harms
 }
 
 // forgetStart clears meta.Stamp with an empty batch at time zero. Adoption then goes by which estimators have run for longer.

@@ -38,3 +38,24 @@ func TestALedgerMadeAnewTakesANewerBackupsEstimatesAfterARestart(t *testing.T) {
 		t.Error("it declined the newer backup's")
 	}
 }
+
+func TestANewLedgersOwnEarlyBackupReplacesNoEstimates(t *testing.T) {
+	t.Parallel()
+	lost, anew, source := newCluster(t, 1), newCluster(t, 1), newSource(1)
+	for minute := range 30 {
+		must(lost.hosts[0].node.group.Propose(patient(t), new(block.Block).AppendTo(commandAppend.with(uint64(time.Duration(1+minute)*time.Minute), nil))))
+	}
+	lost.send(source.entries(200, time.Now().Add(-time.Hour)))
+	anew.send(source.entries(2, time.Now().Add(-time.Minute)))
+	own := anew.backup()
+	old := edited(lost.backup(), func(part *ebbv1.ScanPart) {
+		if head := part.GetHead(); head != nil {
+			head.FoundedAs = anew.hosts[0].node.Info().FoundedAs
+		} else if end := part.GetEnd(); end != nil {
+			end.Newest = time.Now().Add(-time.Hour).Unix()
+		}
+	})
+	if took, thenOwn := anew.restore(old).EstimatesRestored, anew.restore(own).EstimatesRestored; !took || thenOwn {
+		t.Errorf("it took the lost ledger's estimates: %v, and then its own: %v", took, thenOwn)
+	}
+}

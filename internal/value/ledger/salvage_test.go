@@ -86,7 +86,7 @@ func TestEachPassOfACopyBringsOnlyWhatIsNew(t *testing.T) {
 		}
 		to.requireEverywhere(source.want)
 	}
-	if got, want := learned(to.client.Estimates(patient(t), false)), learned(from.client.Estimates(patient(t), false)); !proto.Equal(got, want) {
+	if got, want := learned(to.client.Estimates(patient(t), false)), asRestored(from.client.Estimates(patient(t), false)); !proto.Equal(got, want) {
 		t.Errorf("the estimates are %v, want %v", got, want)
 	}
 }

@@ -26,7 +26,8 @@ const (
 type Estimator struct {
 	missingIsZero bool
 	now, swept    time.Duration
-	issued        int64 // When the latest assignment was issued, to tell how late an outcome is.
+	restored      time.Duration // See Restored.
+	issued        int64         // When the latest assignment was issued, to tell how late an outcome is.
 	// Names are in the form of their keys.
 	curves  map[string]*curve
 	cells   map[Cell]*history
@@ -47,6 +48,9 @@ func New(missingIsZero bool) *Estimator {
 		cells: map[Cell]*history{}, hints: map[Cell]*bound{}, watches: map[Cell]*watch{},
 	}
 }
+
+// Restored says that e came from a backup. A plan may have done harm since that was made, so only later records can acquit it.
+func (e *Estimator) Restored() { e.restored = e.now }
 
 // Observe adds a record that arrived at now, on any steady clock. It is as old as its arrival,
 // not its assignment, so that outcomes which always come late still count.
@@ -182,7 +186,7 @@ func (e *Estimator) Estimates() *ebbv1.Estimates {
 	}
 	readings := make([]reading, len(cells))
 	for i, h := range histories {
-		readings[i] = h.read(largestHint, max(provenInSegment[cells[i].Segment], provenOfPlan[cells[i].Plan]))
+		readings[i] = h.read(largestHint, max(provenInSegment[cells[i].Segment], provenOfPlan[cells[i].Plan]), e.restored)
 	}
 	shareLean(readings)
 	segments := map[Cell]int{}
@@ -198,14 +202,14 @@ func (e *Estimator) Estimates() *ebbv1.Estimates {
 			v := w.Cohorts.judge(e.now, readings[i].since.From, w.outcomes(c.OutcomeSpan.usual()), segments[cell.plan()], anyHarm)
 			estimate.HarmUnproven, estimate.HarmsServed = !v.proven, v.proven && v.hurts
 			shortfall := w.Cohorts.selection()
-			estimate.Unproven = estimate.Unproven || estimate.HarmsServed || shortfall > 0 && estimate.Low <= shortfall
+			estimate.Unproven = estimate.Unproven || readings[i].stale || estimate.HarmsServed || shortfall > 0 && estimate.Low <= shortfall
 			estimate.Premature = !v.loses && (estimate.Uplift < 0 && !v.settled || estimate.High < 0)
 			if !e.missingIsZero {
 				estimate.Bias = w.Own.Answers.biasAmong(&e.segmentOf(cell).Answers, readings[i].uneven || w.Gaps.beyond(runningUnevenSigmas))
 				estimate.Suspect = w.Gaps.beyond(suspectSigmas)
 				if estimate.Bias == ebbv1.Bias_BIAS_UNEVEN {
 					sure := readings[i].despite(w.outcomes(c.OutcomeSpan.usual()), c.Y/c.N)
-					estimate.HelpsAnyway, estimate.HarmsAnyway = sure.Low > shortfall, sure.High < 0 && v.proven
+					estimate.HelpsAnyway, estimate.HarmsAnyway = sure.Low > shortfall && !readings[i].stale, sure.High < 0 && v.proven
 				}
 			}
 			out.Estimates = append(out.Estimates, estimate)

@@ -23,7 +23,7 @@ func (e *Estimator) Guardrails(tolerated map[string]float64) (verdicts []*ebbv1.
 	slices.SortFunc(cells, Cell.compare)
 	for _, cell := range cells {
 		w := e.watches[cell]
-		g := guardrail{tolerated: tolerated[cell.Plan], missingIsZero: e.missingIsZero}
+		g := guardrail{tolerated: tolerated[cell.Plan], missingIsZero: e.missingIsZero, restored: e.restored}
 		if v := g.judge(e.now, w, w.outcomes(e.curveOf(cell).OutcomeSpan.usual()), segments[cell.plan()]); v.Broken || v.Kept || v.Uneven {
 			verdicts = append(verdicts, v)
 		}
@@ -44,8 +44,9 @@ const (
 type guardrail struct {
 	tolerated     float64
 	missingIsZero bool
-	outcomes      extremes // The range of those that have not been seen.
-	shortfall     float64  // See [cohorts.selection].
+	outcomes      extremes      // The range of those that have not been seen.
+	restored      time.Duration // See [Estimator.Restored].
+	shortfall     float64       // See [cohorts.selection].
 }
 
 func (g guardrail) judge(now time.Duration, w *watch, usual extremes, segments int) *ebbv1.GuardrailVerdict {
@@ -132,7 +133,8 @@ func (g guardrail) mirror(now time.Duration, c *cohorts) *cohorts {
 			s.Effect[0] += g.shortfall * s.Reach
 		}
 		s.Reach *= arrivals.overall(due)
-		if !heard { // Recording may have stopped, and no later control shows that it went on.
+		// Recording may have stopped, if no later control shows that it went on.
+		if !heard || g.restored > 0 && own.Opened <= g.restored {
 			*s = score{Weight: s.Weight, Assigned: s.Assigned}
 		}
 		heard = heard || own.Score.Controls.Outcomes > 0

@@ -80,6 +80,7 @@ type reading struct {
 	hintsHold float64
 	uneven    bool // In all of the history, or since that change.
 	helps     bool // By the records since that change alone.
+	stale     bool // Some of those came from a backup, and the others show no gain.
 }
 
 // read forgets by looking for changes. A steady cell keeps a week of evidence and a changed one
@@ -89,7 +90,7 @@ type reading struct {
 // evidence after it is predicted by a jump than by the evidence before it. If one is near certain,
 // the search starts again from there. The estimate is the mean of the remaining accounts, by their
 // odds. Nothing is discarded for good, so a false alarm lasts only while the data support it.
-func (h history) read(largestHint, kindred float64) reading {
+func (h history) read(largestHint, kindred float64, restored time.Duration) reading {
 	since := h.suffixes()
 	s := scales{since[0].meanSquaredHint(), largestHint, since[0].variance(), 0}
 	if s.hint == 0 {
@@ -123,6 +124,10 @@ func (h history) read(largestHint, kindred float64) reading {
 	}
 
 	r := reading{since: since[best], uneven: since[0].uneven() || since[best].uneven(), helps: since[best].helps(s.outcome)}
+	if restored > 0 && h[best].From <= restored {
+		later := slices.IndexFunc(h, func(e evidence) bool { return e.From > restored })
+		r.stale = later < 0 || !since[later].helps(s.outcome)
+	}
 	total := floats.LogSumExp(logOdds[first:])
 	for i := first; i < len(h); i++ {
 		end := ends[i]

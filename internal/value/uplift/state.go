@@ -25,12 +25,13 @@ type state struct {
 	Hints         map[Cell]*bound
 	Watches       map[Cell]*watch
 	Learner       learner.Learner
+	Restored      time.Duration
 }
 
 // MarshalBinary saves all that e knows.
 func (e *Estimator) MarshalBinary() ([]byte, error) {
 	var b bytes.Buffer
-	err := gob.NewEncoder(&b).Encode(state{stateFormat, e.missingIsZero, e.now, e.swept, e.issued, e.curves, e.cells, e.hints, e.watches, e.learner})
+	err := gob.NewEncoder(&b).Encode(state{stateFormat, e.missingIsZero, e.now, e.swept, e.issued, e.curves, e.cells, e.hints, e.watches, e.learner, e.restored})
 	return b.Bytes(), err
 }
 
@@ -44,7 +45,7 @@ func (e *Estimator) UnmarshalBinary(data []byte) error {
 		return fmt.Errorf("saved estimator has format %d, and this build reads %d", s.Format, stateFormat)
 	}
 	*e = *New(s.MissingIsZero)
-	e.now, e.swept, e.issued, e.learner = s.Now, s.Swept, s.Issued, s.Learner
+	e.now, e.swept, e.issued, e.learner, e.restored = s.Now, s.Swept, s.Issued, s.Learner, s.Restored
 	maps.Copy(e.watches, s.Watches)
 	// A state with no watches has names as they were spelt. Of two spellings, the one used last stands.
 	for _, segment := range slices.Sorted(maps.Keys(s.Curves)) {
@@ -72,7 +73,7 @@ func (e *Estimator) UnmarshalBinary(data []byte) error {
 // Clone returns a copy that shares nothing with e, so that estimates can be made outside a lock.
 func (e *Estimator) Clone() *Estimator {
 	c := New(e.missingIsZero)
-	c.now, c.swept, c.issued, c.learner = e.now, e.swept, e.issued, e.learner.Clone()
+	c.now, c.swept, c.issued, c.learner, c.restored = e.now, e.swept, e.issued, e.learner.Clone(), e.restored
 	for segment, curve := range e.curves {
 		c.curves[segment] = new(*curve)
 	}
