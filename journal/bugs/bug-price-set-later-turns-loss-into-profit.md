@@ -6,10 +6,10 @@
 
 **Cause:** Money was added up at the price of the moment.
 
-**Fix:** An account keeps its CPU-hours by pool, and a new price applies to them all. They are saved, and imported. An account of 0.4 with no cost gives its hours to the plan's first pool.
+**Fix:** An account keeps its CPU-hours by pool, and a new price applies to them all. They are saved, and imported. [Hours that 0.4 counted](bug-upgraded-hours-keep-old-price.md) came later.
 
 **Test:** `TestAPriceThatIsSetOrCorrectedLaterAppliesToAllHours`.
 
 **A slip:** imports did not carry the new field at first, which `TestEveryFieldOfAPlansBelongingsIsCarried` caught.
 
-**Left:** hours that 0.4 had costed in part, or wrongly, stay as they were. A real change of price also reprices the past.
+**Left:** a real change of price also reprices the past.

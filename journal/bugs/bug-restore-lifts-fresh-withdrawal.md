@@ -6,6 +6,6 @@
 
 **Cause:** [The fix for the runbook](bug-runbook-restore-drops-estimates.md) gave up a young ledger's estimates whatever they had shown.
 
-**Fix:** The ledger keeps its own if they prove harm in a cell where the backup's do not.
+**Fix:** At first the ledger kept its own if they proved harm in a cell where the backup's did not. That lost all the backup's, and missed a harm that only the controllers knew. Now [no restored estimate ends a withdrawal](bug-ledger-restore-lifts-withdrawal.md).
 
 **Tests:** `TestALedgerThatIsMadeAnewTakesItsOwnBackupsEstimates`.

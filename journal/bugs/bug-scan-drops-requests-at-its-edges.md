@@ -3,5 +3,5 @@
 - **How it showed:** With `--missing zero --since SECOND`, it counted 326 treated requests where the export and the tallies had 366. A tester, a model, found it.
 - **Cause:** The scan left out earlier rows before judging notices, so a block of IDs that the period cut seemed to have lost some.
 - **Fix:** It reads five more minutes on each side, as witnesses that count for nothing.
-- **Left:** A core that takes over five minutes to issue 64 tokens can still lose up to 63 requests from a scan.
+- **In 0.5:** A core that took over five minutes to issue 64 tokens still lost up to 63 requests. The ledger now [gives those their notices](bug-restore-after-prune-loses-requests.md) (`TestAScanCountsTheRequestsOfASlowCore`).
 - **Test:** `TestAScanCountsTheRequestsAtItsPeriodsEdges`.

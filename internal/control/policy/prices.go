@@ -2,6 +2,7 @@ package policy
 
 import (
 	"slices"
+	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/spelling"
 	"github.com/lanternfeed/ebb/internal/ops/config"
@@ -36,16 +37,45 @@ func (a *account) addCost(sign float64, part *pb.PlanCost) {
 
 // reprice leaves a pool that is no longer configured at its last price.
 func (p *plan) reprice(pools []config.Pool) {
+	p.placeOldHours(pools)
 	for _, on := range pools {
-		// Version 0.4 did not save where hours were spent. Those that had no price are taken to be the plan's first pool's.
-		if p.poolCosts == nil && p.money == 0 && p.total.used > 0 && p.runsOn(on.Name) && !on.Store {
-			p.poolCosts = []poolCost{{pool: on.Name, hours: p.total.used / 3600}}
-		}
 		for i := range p.poolCosts {
 			if c := &p.poolCosts[i]; spelling.Same(c.pool, on.Name) {
 				p.money, c.price = max(p.money+c.hours*(on.CostPerHour-c.price), 0), on.CostPerHour
 			}
 		}
+	}
+}
+
+// placeOldHours gives pools the hours that version 0.4 counted, which did not save where they were spent.
+// They are split as the stages' costs are. That is a guess if there are several pools, so a cost that they had then stands until a price changes.
+func (p *plan) placeOldHours(pools []config.Pool) {
+	hours, money := p.total.used/3600, p.money
+	for _, c := range p.poolCosts {
+		hours, money = hours-c.hours, money-c.hours*c.price
+	}
+	const rounding = 1e-9
+	var all time.Duration
+	costs := make([]time.Duration, len(pools))
+	for i, on := range pools {
+		for _, s := range p.Stages {
+			if s.Pool == on.Name && !on.Store {
+				costs[i], all = costs[i]+s.Cost, all+s.Cost
+			}
+		}
+	}
+	if hours <= rounding*p.total.used || all == 0 {
+		return
+	}
+	had := p.money
+	p.money -= money
+	for i, on := range pools {
+		if costs[i] > 0 {
+			p.charge(on, hours*float64(costs[i])/float64(all))
+		}
+	}
+	if exact := slices.Contains(costs, all) && !slices.ContainsFunc(p.Stages, func(s config.Stage) bool { return s.Or != "" }); !exact && money > rounding*had {
+		p.money = had
 	}
 }
 

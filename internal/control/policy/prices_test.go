@@ -22,3 +22,20 @@ func TestAPriceThatIsSetOrCorrectedLaterAppliesToAllHours(t *testing.T) {
 		w.within("the cost of a CPU-hour", big.Cost/big.CpuHours, 0.999*price, 1.001*price)
 	}
 }
+
+func TestACorrectedPriceReachesTheHoursThatVersion04Costed(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, twoLevers)
+	w.run(4 * time.Second)
+	saved := w.brain.accounts.save()
+	for _, s := range saved {
+		s.PoolCosts = nil
+	}
+	wide := w.brain.Status(w.now).Plans[1].Cost
+	w.brain.accounts = restoreAccounts(saved)
+	w.brain.SetConfig(w.now, w.parse(twoLevers))
+	w.within("the cost of a plan on several pools", w.brain.Status(w.now).Plans[1].Cost, 0.999*wide, 1.001*wide)
+	w.brain.SetConfig(w.now, w.parse(strings.Replace(twoLevers, "cost_per_hour: 2", "cost_per_hour: 1000", 1)))
+	big := w.brain.Status(w.now).Plans[0]
+	w.within("the cost of a CPU-hour", big.Cost/big.CpuHours, 999, 1001)
+}
