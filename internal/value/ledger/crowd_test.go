@@ -73,3 +73,32 @@ func TestALargeCheckpointIsSavedInPartsAndLoadsWhole(t *testing.T) {
 		t.Errorf("it loads %d cells in %d bytes, want %d bytes", loaded.estimators.namedCells(), got, want)
 	}
 }
+
+func TestALargeTallyIsWrittenAndReadInPieces(t *testing.T) {
+	t.Parallel()
+	d := draft{sums: uplift.NewHour(uplift.Levels{}, uplift.Rollouts{})}
+	for i := range uint64(3000) {
+		a := token.Assignment{ID: token.ID{Seq: i}, Issued: historyStart, Segment: fmt.Sprint(i % 100), Plan: fmt.Sprint(i % 17), Probability: 0.5, SampleRate: 1}
+		d.sums.Add(&uplift.Record{Assignment: a, First: true, HasOutcome: true, Outcome: float64(i)}, true)
+	}
+	stored := d.encode(tallyHead{})
+	u := must(stored.unpack())
+	summary := func(merge func(*uplift.Hour) error) uplift.Summary {
+		sum, tally := uplift.NewSum(uplift.Levels{}, nil), uplift.NewTally(true)
+		must(0, merge(sum))
+		sum.Fill(tally)
+		return tally.Summary()
+	}
+	want := summary(func(h *uplift.Hour) error { return h.Merge(d.sums.Encode()) })
+	for name, merge := range map[string]func(*uplift.Hour) error{
+		"as a stream":         func(h *uplift.Hour) error { return u.streamInto(h, true) },
+		"whole, as 0.4 reads": func(h *uplift.Hour) error { return h.Merge(u.rollouts, must(block.Decompress(u.compressedSums))) },
+	} {
+		if err := differ(summary(merge), want); err != nil || untreatedIn(want) != 3000 {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+	if u.compressedSums = u.compressedSums[:len(u.compressedSums)-1]; u.streamInto(uplift.NewSum(uplift.Levels{}, nil), true) == nil {
+		t.Error("it took a tally that was cut short")
+	}
+}

@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 	"errors"
+	"io"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -82,9 +83,10 @@ func (d *draft) encode(h tallyHead) tally {
 	if h.Assignments, h.Facts, h.TooLarge = d.assignments, d.facts, d.tooLarge; d.tooLarge {
 		*d = draft{sums: uplift.NewHour(nil, nil)}
 	}
-	rollouts, sums := d.sums.Encode()
+	var sums []byte
+	rollouts := d.sums.EncodeTo(func(piece []byte) { sums = append(sums, block.Compress(piece)...) })
 	data := []byte{listsClients}
-	for _, section := range [][]byte{d.clients.encode(), block.Compress(rollouts), d.doubts.Compressed(), block.Compress(sums)} {
+	for _, section := range [][]byte{d.clients.encode(), block.Compress(rollouts), d.doubts.Compressed(), sums} {
 		data = protowire.AppendBytes(data, section)
 	}
 	guesses := d.guesses.encode()
@@ -126,12 +128,18 @@ func cutSections(data []byte, sections ...*[]byte) (rest []byte, err error) {
 	return data, nil
 }
 
-func (u *unpacked) mergeInto(h *uplift.Hour) error { return u.mergeBy(h.Merge) }
-
-func (u *unpacked) mergeBy(merge func(rollouts, sums []byte) error) error {
+func (u *unpacked) mergeInto(h *uplift.Hour) error {
+	if len(u.compressedSums) > pieceBytes {
+		return u.streamInto(h, true)
+	}
 	sums, err := block.Decompress(u.compressedSums)
 	if err != nil {
 		return err
 	}
-	return merge(u.rollouts, sums)
+	return h.Merge(u.rollouts, sums)
+}
+
+// streamInto is slower to begin, but never holds all of the sums' stored form, which is about as large as they are.
+func (u *unpacked) streamInto(h *uplift.Hour, trust bool) error {
+	return block.ReadCompressed(u.compressedSums, func(sums io.Reader) error { return h.MergeFrom(u.rollouts, sums, trust) })
 }

@@ -184,10 +184,7 @@ func (t *tallier) mergeRevised(ctx context.Context, hour int64, d *draft) error 
 	if err != nil {
 		return err
 	}
-	anew, merge := distrust(all, d.assignments), d.sums.Merge
-	if anew {
-		merge = d.sums.MergeUntrusted
-	}
+	anew := distrust(all, d.assignments)
 	for i := range all {
 		switch g := &all[i]; {
 		case g.name == anyName && g.fair != g.trusted:
@@ -200,7 +197,7 @@ func (t *tallier) mergeRevised(ctx context.Context, hour int64, d *draft) error 
 	}
 	u, err := t.unpack(hour)
 	if d.guesses.stored = all; err == nil {
-		err = u.mergeBy(merge)
+		err = u.streamInto(d.sums, !anew)
 	}
 	for i := 0; i < len(all) && err == nil && !d.spoilt; i++ {
 		if all[i].due() != 0 {

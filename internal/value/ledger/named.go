@@ -121,11 +121,12 @@ func (m *machine) follows(uses *ebbv1.OutcomeUses) bool {
 	return slices.EqualFunc(wanted, m.store.estimators.named, func(a, b *followed) bool { return a.Outcome == b.Outcome && maps.Equal(a.Plans, b.Plans) })
 }
 
+// namedEstimator may be read only under m.mu.
 func (m *machine) namedEstimator(outcome reading) *uplift.Estimator {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if f := findFollowed(m.store.estimators.named, outcome); f != nil {
-		return f.Estimator.Clone()
+		return f.Estimator
 	}
 	return uplift.New(outcome.MissingIsZero)
 }
@@ -135,7 +136,10 @@ func (m *machine) useNamed(all *ebbv1.Estimates, uses *ebbv1.OutcomeUses) {
 	for _, f := range toFollow(uses) {
 		estimator := m.namedEstimator(f.Outcome)
 		if f.ranks() {
-			rankBy(all, estimator.Estimates(), func(plan string) bool { return f.Plans[spelling.Key(plan)] })
+			m.mu.Lock()
+			own := estimator.Clone()
+			m.mu.Unlock()
+			rankBy(all, own.Estimates(), func(plan string) bool { return f.Plans[spelling.Key(plan)] })
 		}
 		tolerated := map[string]float64{}
 		for _, use := range uses.GetUses() {
@@ -143,7 +147,7 @@ func (m *machine) useNamed(all *ebbv1.Estimates, uses *ebbv1.OutcomeUses) {
 				tolerated[spelling.Key(use.GetPlan())] = use.GetToleratedLoss()
 			}
 		}
-		for _, verdict := range estimator.Guardrails(tolerated) {
+		for _, verdict := range estimator.GuardrailsUnder(&m.mu, tolerated) {
 			verdict.Outcome = f.Outcome.Name
 			all.Guardrails = append(all.Guardrails, verdict)
 		}

@@ -1,7 +1,10 @@
 package uplift
 
 import (
+	"bytes"
 	"encoding/binary"
+	"errors"
+	"io"
 	"math"
 )
 
@@ -16,6 +19,9 @@ type coder struct {
 	skipCounts bool
 	// firstFormat says that the timelines do not tell enhanced replies apart.
 	firstFormat bool
+	// Sums that are too large to hold twice are read from a stream, or written in pieces to spill.
+	from  io.Reader
+	spill func([]byte)
 	// bad is set once a read has run out of data. Reads then give zeros.
 	bad bool
 }
@@ -27,8 +33,25 @@ func merge(to, from func(*coder), scratch *coder) {
 	to(&coder{data: scratch.data, reading: true})
 }
 
+const pieceBytes = 256 << 10
+
+// has reports whether n more bytes can be read.
+func (c *coder) has(n uint64) bool { return n <= uint64(len(c.data)) || c.refill(n) }
+
+func (c *coder) refill(n uint64) bool {
+	if c.from == nil {
+		return false
+	}
+	more := bytes.NewBuffer(append(make([]byte, 0, len(c.data)+pieceBytes+bytes.MinRead), c.data...))
+	if _, err := io.CopyN(more, c.from, pieceBytes); err != nil {
+		c.from, c.bad = nil, c.bad || !errors.Is(err, io.EOF)
+	}
+	c.data = more.Bytes()
+	return c.has(n)
+}
+
 func (c *coder) take(n uint64) []byte {
-	if n > uint64(len(c.data)) {
+	if !c.has(n) {
 		c.data, c.bad = nil, true
 		return make([]byte, 8)
 	}
@@ -53,6 +76,7 @@ func (c *coder) integer(x int64) int64 {
 		c.data = binary.AppendVarint(c.data, x)
 		return x
 	}
+	c.has(binary.MaxVarintLen64)
 	x, n := binary.Varint(c.data)
 	if n <= 0 {
 		c.data, c.bad = nil, true
@@ -97,7 +121,10 @@ func eachKey[K comparable, V any](c *coder, m map[K]V, code func(K)) {
 	n := c.integer(int64(len(m)))
 	if !c.reading {
 		for key := range m {
-			code(key)
+			if code(key); c.spill != nil && len(c.data) >= pieceBytes {
+				c.spill(c.data)
+				c.data = c.data[:0]
+			}
 		}
 		return
 	}

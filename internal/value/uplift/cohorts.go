@@ -70,12 +70,15 @@ func (c *cohort) come() (sum amounts) {
 	return sum
 }
 
-func (c *cohorts) clone() cohorts {
-	list := slices.Clone(c.List)
+// copyFrom uses c's memory again, and shares none with from.
+func (c *cohorts) copyFrom(from *cohorts) {
+	list := slices.Grow(c.List[:0], len(from.List))[:len(from.List)]
 	for i := range list {
-		list[i].Arrived = slices.Clone(list[i].Arrived)
+		arrived := append(list[i].Arrived[:0], from.List[i].Arrived...)
+		list[i] = from.List[i]
+		list[i].Arrived = arrived
 	}
-	return cohorts{list, c.Seen, c.Usual}
+	*c = cohorts{list, from.Seen, from.Usual}
 }
 
 // add takes a randomized record, and the outcome that baseline predicts for it.

@@ -1,7 +1,6 @@
 package uplift
 
 import (
-	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -221,7 +220,12 @@ func (e *Estimator) Estimates() *ebbv1.Estimates {
 func (e *Estimator) curveOf(cell Cell) *curve { return e.watches[cell].curveAmong(e.segmentOf(cell)) }
 
 // segmentOf returns a blank curve for a segment whose own has been dropped.
-func (e *Estimator) segmentOf(cell Cell) *curve { return cmp.Or(e.curves[cell.Segment], &curve{}) }
+func (e *Estimator) segmentOf(cell Cell) *curve {
+	if c := e.curves[cell.Segment]; c != nil {
+		return c
+	}
+	return new(curve)
+}
 
 // estimate returns nil, which means the prior, rather than a number that is not finite.
 func estimate(cell Cell, r reading) *ebbv1.Estimate {

@@ -3,6 +3,7 @@ package uplift
 import (
 	"math"
 	"slices"
+	"sync"
 	"time"
 	"unicode/utf8"
 
@@ -11,21 +12,44 @@ import (
 
 // Guardrails judges the cells of some plans, given the loss per delivered reply that each is allowed, by its name's key.
 // It returns only the verdicts that say something, and leaves their Outcome empty.
-func (e *Estimator) Guardrails(tolerated map[string]float64) (verdicts []*ebbv1.GuardrailVerdict) {
+func (e *Estimator) Guardrails(tolerated map[string]float64) []*ebbv1.GuardrailVerdict {
+	return e.GuardrailsUnder(new(sync.Mutex), tolerated)
+}
+
+// GuardrailsUnder is Guardrails for an e that goes on learning under a lock. It holds that only to copy a few cells at a time.
+func (e *Estimator) GuardrailsUnder(lock sync.Locker, tolerated map[string]float64) (verdicts []*ebbv1.GuardrailVerdict) {
 	var cells []Cell
 	segments := map[Cell]int{}
+	lock.Lock()
 	for cell := range e.watches {
 		if _, guarded := tolerated[cell.Plan]; guarded && utf8.ValidString(cell.Segment) {
 			cells = append(cells, cell)
 			segments[cell.plan()]++
 		}
 	}
+	lock.Unlock()
 	slices.SortFunc(cells, Cell.compare)
-	for _, cell := range cells {
-		w := e.watches[cell]
-		g := guardrail{tolerated: tolerated[cell.Plan], missingIsZero: e.missingIsZero, restored: e.restored}
-		if v := g.judge(e.now, w, w.outcomes(e.curveOf(cell).OutcomeSpan.usual()), segments[cell.plan()]); v.Broken || v.Kept || v.Uneven {
-			verdicts = append(verdicts, v)
+	const atOnce = 128
+	copies := make([]struct {
+		watch
+		usual extremes
+	}, min(len(cells), atOnce))
+	var mirrored cohorts
+	for some := range slices.Chunk(cells, atOnce) {
+		lock.Lock()
+		now, g := e.now, guardrail{missingIsZero: e.missingIsZero, restored: e.restored, mirrored: &mirrored}
+		some = slices.DeleteFunc(some, func(cell Cell) bool { return e.watches[cell] == nil })
+		for i, cell := range some {
+			copies[i].copyFrom(e.watches[cell])
+			copies[i].usual = e.curveOf(cell).OutcomeSpan.usual()
+		}
+		lock.Unlock()
+		for i, cell := range some {
+			w := &copies[i].watch
+			g.tolerated = tolerated[cell.Plan]
+			if v := g.judge(now, w, w.outcomes(copies[i].usual), segments[cell.plan()]); v.Broken || v.Kept || v.Uneven {
+				verdicts = append(verdicts, v)
+			}
 		}
 	}
 	return verdicts
@@ -47,6 +71,7 @@ type guardrail struct {
 	outcomes      extremes      // The range of those that have not been seen.
 	restored      time.Duration // See [Estimator.Restored].
 	shortfall     float64       // See [cohorts.selection].
+	mirrored      *cohorts      // Scratch.
 }
 
 func (g guardrail) judge(now time.Duration, w *watch, usual extremes, segments int) *ebbv1.GuardrailVerdict {
@@ -126,7 +151,8 @@ func (g guardrail) likely(s score) extremes {
 
 // mirror turns gains into losses. A cohort's replies count only as far as their outcomes are due.
 func (g guardrail) mirror(now time.Duration, c *cohorts) *cohorts {
-	mirrored, arrivals, heard := c.clone(), c.arrivals(now), !g.missingIsZero
+	mirrored, arrivals, heard := g.mirrored, c.arrivals(now), !g.missingIsZero
+	mirrored.copyFrom(c)
 	for i, own := range slices.Backward(c.List) {
 		s, due := &mirrored.List[i].Score, arrivals.due(now, &own)
 		if s.Effect = s.Effect.times(-1); !own.Everyone.chosen() {
@@ -142,5 +168,5 @@ func (g guardrail) mirror(now time.Duration, c *cohorts) *cohorts {
 			mirrored.List[i].Arrived[class] = amounts{a[untreatedLoss], a[treatedLoss], a[untreatedGain], a[treatedGain]}
 		}
 	}
-	return &mirrored
+	return mirrored
 }

@@ -2,6 +2,7 @@ package uplift
 
 import (
 	"errors"
+	"io"
 	"slices"
 )
 
@@ -78,7 +79,7 @@ func (h *Hour) Add(r *Record, fair bool) {
 }
 
 // Redeem makes a record count as fair, once h is merged with the sums that have it as unfair.
-// Unless that is sure, it is only trusted; see [Hour.MergeUntrusted].
+// Unless that is sure, it is only trusted; see [Hour.MergeFrom].
 func (h *Hour) Redeem(r *Record, sure bool) {
 	if sure {
 		h.add(r, standsRedeemed)
@@ -137,18 +138,6 @@ func (h *Hour) Bytes() int {
 	return n
 }
 
-// storedBytes is about the size of h's stored sums. A buffer that grew to it would take over twice the memory.
-func (h *Hour) storedBytes() (n int) {
-	const cell, group, segment = 700, 32, 8000
-	for _, t := range h.parts {
-		n += segment * len(t.segments)
-		for _, c := range t.cells {
-			n += cell + group*len(c.byRequest.each)
-		}
-	}
-	return n
-}
-
 // Tidy joins the sums of times that the same versions served, but for those within OpenSeconds of now.
 // It reports false if some sums span a change of version, and so must be made again from their records.
 func (h *Hour) Tidy(now int64) (sound bool) {
@@ -183,7 +172,13 @@ func (h *Hour) Tidy(now int64) (sound bool) {
 
 // Encode returns h's stored form: what [Rollouts.Merge] reads, and what [Hour.Merge] reads besides.
 func (h *Hour) Encode() (rollouts, sums []byte) {
-	head, body := coder{data: []byte{hourFormat}}, coder{data: make([]byte, 0, h.storedBytes())}
+	rollouts = h.EncodeTo(func(piece []byte) { sums = append(sums, piece...) })
+	return rollouts, sums
+}
+
+// EncodeTo is Encode, but gives the sums in pieces that must not be kept.
+func (h *Hour) EncodeTo(sums func(piece []byte)) (rollouts []byte) {
+	head, body := coder{data: []byte{hourFormat}}, coder{spill: sums}
 	for _, t := range h.parts {
 		t.answered.thin()
 		for _, s := range t.segments {
@@ -192,7 +187,8 @@ func (h *Hour) Encode() (rollouts, sums []byte) {
 	}
 	h.rollouts.code(&head)
 	h.code(&body, true)
-	return head.data, body.data
+	sums(body.data)
+	return head.data
 }
 
 func (h *Hour) code(c *coder, trust bool) {
@@ -206,19 +202,21 @@ func (h *Hour) code(c *coder, trust bool) {
 }
 
 // Merge adds another Hour's stored form. After an error, h is of no use.
-func (h *Hour) Merge(rollouts, sums []byte) error { return h.merge(rollouts, sums, true) }
+func (h *Hour) Merge(rollouts, sums []byte) error { return h.merge(rollouts, coder{data: sums}, true) }
 
-// MergeUntrusted is Merge, but the records that the other only trusted count as unfair again.
-func (h *Hour) MergeUntrusted(rollouts, sums []byte) error { return h.merge(rollouts, sums, false) }
+// MergeFrom is Merge from a stream. Without trust, the records that the other only trusted count as unfair again.
+func (h *Hour) MergeFrom(rollouts []byte, sums io.Reader, trust bool) error {
+	return h.merge(rollouts, coder{from: sums}, trust)
+}
 
-func (h *Hour) merge(rollouts, sums []byte, trust bool) error {
+func (h *Hour) merge(rollouts []byte, c coder, trust bool) error {
 	if h.spans == nil {
 		if err := h.rollouts.Merge(rollouts); err != nil {
 			return err
 		}
 	}
-	c := coder{data: sums, reading: true, firstFormat: len(rollouts) > 0 && rollouts[0] == firstHourFormat}
-	if h.code(&c, trust); c.bad || len(c.data) > 0 {
+	c.reading, c.firstFormat = true, len(rollouts) > 0 && rollouts[0] == firstHourFormat
+	if h.code(&c, trust); c.has(1) || c.bad {
 		return errBadHour
 	}
 	return nil

@@ -84,8 +84,7 @@ func (e *Estimator) Clone() *Estimator {
 		c.hints[cell] = new(*b)
 	}
 	for cell, w := range e.watches {
-		c.watches[cell] = new(*w)
-		c.watches[cell].Cohorts = w.Cohorts.clone()
+		entry(c.watches, cell).copyFrom(w)
 	}
 	return c
 }

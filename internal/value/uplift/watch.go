@@ -18,6 +18,14 @@ type watch struct {
 	Enhanced, Plain repeats
 }
 
+// copyFrom is as [cohorts.copyFrom].
+func (w *watch) copyFrom(from *watch) {
+	own := w.Cohorts
+	*w = *from
+	own.copyFrom(&from.Cohorts)
+	w.Cohorts = own
+}
+
 // gaps tests whether the coin has a say in which of a cell's requests get an outcome.
 type gaps struct {
 	// Since is the issue time of the first assignments that count. An earlier one's outcome may

@@ -1,9 +1,11 @@
 package block
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"slices"
 	"sync"
@@ -56,6 +58,16 @@ func Compress(data []byte) []byte { return compressor().EncodeAll(data, nil) }
 
 // Decompress is the inverse of Compress.
 func Decompress(data []byte) ([]byte, error) { return decompressor().DecodeAll(data, nil) }
+
+// ReadCompressed is Decompress as a stream. Both also take several results of Compress in a row.
+func ReadCompressed(data []byte, read func(io.Reader) error) error {
+	stream, err := zstd.NewReader(bytes.NewReader(data), zstd.WithDecoderMaxMemory(maxBodySize), zstd.WithDecoderConcurrency(1))
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	return read(stream)
+}
 
 // AppendTo appends b's quick encoding to out.
 func (b *Block) AppendTo(out []byte) []byte { return b.appendBody(append(out, b.format(formatPlain))) }
