@@ -261,7 +261,7 @@ func (r released) checkImport() {
 func TestGroupsOfEverySizeThatEarlierVersionsMadeOpenWhole(t *testing.T) {
 	slowtest.Sweep(t)
 	t.Parallel()
-	for _, version := range []string{"0.2", "0.3"} {
+	for _, version := range []string{"0.2", "0.3", "0.4"} {
 		archive := must(zip.OpenReader("testdata/groups/" + version + ".zip"))
 		t.Cleanup(func() { archive.Close() })
 		for _, shape := range must(fs.ReadDir(archive, ".")) {

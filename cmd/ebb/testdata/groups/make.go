@@ -1,9 +1,9 @@
-// This program wrote 0.2.zip and 0.3.zip, by driving real clusters of each shape. It builds only at
-// commits 48a21cb (0.2) and 54a4774 (0.3): copy it into a folder of such a checkout, and there run
+// This program wrote the archives beside it, by driving real clusters of each shape. It builds only at
+// commits 48a21cb (0.2), 54a4774 (0.3) and 8d8512fb (0.4): copy it into a folder of such a checkout, and there run
 //
 //	go build ./cmd/ebb && go run ./FOLDER ./ebb VERSION.zip FIRST_PORT
 //
-// A group's folders hold its addresses, so each cluster has ports of its own: from 21810 for 0.2, and from 21910 for 0.3.
+// A group's folders hold its addresses, so each cluster has ports of its own: from 21810 for 0.2, 21910 for 0.3 and 22010 for 0.4.
 package main
 
 import (
@@ -182,6 +182,9 @@ func main() {
 	defer os.RemoveAll(out)
 	var all sync.WaitGroup
 	for i, sizes := range [][2]int{{1, 1}, {3, 3}, {1, 3}, {3, 1}, {1, 2}, {3, 5}, {5, 3}} {
+		if sizes[0] != sizes[1] && filepath.Base(os.Args[2]) == "0.4.zip" { // Its groups keep their size.
+			continue
+		}
 		c := &cluster{
 			out: filepath.Join(out, fmt.Sprintf("%d-to-%d", sizes[0], sizes[1])), port: port + 10*i, size: sizes[0],
 			running: map[int]*exec.Cmd{}, world: upliftest.NewWorld(1),
