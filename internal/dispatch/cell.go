@@ -78,6 +78,7 @@ type Cell struct {
 	batchCosts *pb.BatchCosts
 
 	feedAt, checkAt mono.Time
+	pause           pause
 }
 
 // Client is one client's connection.
@@ -92,8 +93,7 @@ type Client struct {
 	held    int
 	trip    mono.Trip
 	names   lanewire.HostNames
-	// congestion is what its latest order showed.
-	congestion time.Duration
+	queue   queue
 
 	harm       *harm                  // its service's
 	complaints map[string]*complaints // by plan
@@ -108,7 +108,7 @@ func New(cfg Config, fx Effects) *Cell {
 
 // Next is when Advance is due if nothing else happens.
 func (c *Cell) Next() mono.Time {
-	next := min(c.feedAt, c.checkAt, c.nextTurn())
+	next := min(c.feedAt, c.checkAt, c.nextTurn(), c.pause.next())
 	if len(c.orders) > 0 {
 		next = min(next, c.orders[0].wakeAt)
 	}
@@ -118,6 +118,7 @@ func (c *Cell) Next() mono.Time {
 // Advance does what is due at now.
 func (c *Cell) Advance(now mono.Time) {
 	c.now = now
+	c.pause.runs(now, c.checkAt)
 	for len(c.orders) > 0 && c.orders[0].wakeAt <= now {
 		c.wake(c.orders[0])
 	}
@@ -171,6 +172,7 @@ func (c *Cell) Leave(now mono.Time, client *Client) {
 // FromClient takes a client's frame, which must not be changed afterwards.
 func (c *Cell) FromClient(now mono.Time, client *Client, m *pb.FromClient) {
 	c.now = now
+	c.pause.runs(now, c.checkAt)
 	c.countCalls(m)
 	if m.Order != nil && client.orders[m.Id] == nil {
 		c.take(client, m.Id, m.Order)
@@ -199,7 +201,7 @@ func (c *Cell) FromClient(now mono.Time, client *Client, m *pb.FromClient) {
 
 func (c *Cell) tell(client *Client, m *pb.ToClient) {
 	m.Clock, m.Closed, m.Lacking, m.TripNs = int64(c.now), c.closed, c.lacking, int64(client.trip)
-	m.CongestionNs = int64(client.congestion)
+	m.CongestionNs = int64(client.queue.excess)
 	client.names.Tell(m, c.addrOf)
 	c.fx.ToClient(client, m)
 }

@@ -78,7 +78,7 @@ func sound(m *pb.Order) bool {
 // take admits an order, or refuses it.
 func (c *Cell) take(client *Client, id uint64, m *pb.Order) {
 	client.trip.Hear(c.now, mono.Time(m.Sent))
-	client.congestion = queuedTooLong(c.now, m)
+	client.queue.hear(c.now, m, &c.pause)
 	o := &order{
 		Order: m, client: client, id: id, begun: m.Begun, switchAt: Never, vouchAt: cmp.Or(mono.Time(m.VouchAt), Never),
 		trip: time.Duration(client.trip), cutoff: min(mono.Time(m.Cutoff), c.expires, c.now.Add(maxWindow)),

@@ -3,8 +3,6 @@ package dispatch
 import (
 	"testing"
 	"time"
-
-	"github.com/lanternfeed/ebb/internal/base/knownbug"
 )
 
 func TestOnlyAClientWhoseOrderQueuedForLongIsToldOfCongestion(t *testing.T) {
@@ -21,15 +19,39 @@ func TestOnlyAClientWhoseOrderQueuedForLongIsToldOfCongestion(t *testing.T) {
 	}
 }
 
-// This is expected to fail: journal/bugs/bug-distant-relay-ends-all-plans.md.
+// congested sends an order that has 80 ms in all, and has taken trip to come, a second after the last.
+func (r *rig) congested(id *uint64, trip time.Duration) bool {
+	r.wait(time.Second)
+	o := r.order(on("model"))
+	o.Sent, o.Cutoff, o.AskOnly = int64(r.time.Add(-trip)), int64(r.time.Add(80*ms-trip)), true
+	*id++
+	r.send(*id, o, nil)
+	return r.about(*id).GetCongestionNs() > 0
+}
+
 func TestADistantRelayIsNotTakenForACrowdedOne(t *testing.T) {
-	const orders = 10
-	r := newRig(t)
-	for id := range uint64(orders) {
-		o := r.order(on("model"))
-		o.Sent, o.Cutoff, o.AskOnly = int64(r.time.Add(-24*ms)), int64(r.time.Add(56*ms)), true
-		r.send(id+1, o, nil)
-		r.wait(time.Second)
+	for _, distance := range []time.Duration{24 * ms, 75 * ms} {
+		r, id := newRig(t), new(uint64)
+		r.congested(id, distance)
+		for i := range 100 {
+			if r.congested(id, distance+time.Duration(i%5)*ms) {
+				t.Fatalf("a steady round trip of %v was taken for a queue after %d s", distance, i)
+			}
+		}
+		if !r.congested(id, distance+25*ms) {
+			t.Errorf("a queue was not seen at a distance of %v", distance)
+		}
 	}
-	knownbug.Shows(t, r.about(orders).GetCongestionNs() > 0, "a steady round trip to an idle relay is taken for a queue")
+}
+
+func TestALongerRoundTripIsAQueueUntilItHasLastedTooLongForOne(t *testing.T) {
+	r, id := newRig(t), new(uint64)
+	r.congested(id, ms)
+	var lasted time.Duration
+	for lasted <= 2*distanceSpan && r.congested(id, 40*ms) {
+		lasted += time.Second
+	}
+	if lasted < distanceSpan || lasted > 2*distanceSpan {
+		t.Errorf("it was a queue for %v", lasted)
+	}
 }

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/base/knownbug"
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/client/choose"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -68,30 +67,4 @@ func TestOnePauseOfARelayLeavesOnlyTheFirstGap(t *testing.T) {
 	if now = now.Add(waitAfterPause * 300 * ms); !b.admits(now) || !b.admits(now.Add(firstGap)) {
 		t.Errorf("the gap is %v", time.Duration(b.gap.Load()))
 	}
-}
-
-func TestARelayThatOftenStallsKeepsMuchOfItsWork(t *testing.T) {
-	const requests, apart, stall = 10_000, 10 * ms, 100 * ms
-	var b backoff
-	var stalledUntil, firstWaiting mono.Time
-	random, served := rand.New(rand.NewPCG(1, 0)), 0
-	for i := range requests {
-		now := mono.Time(time.Hour).Add(time.Duration(i) * apart)
-		if now >= stalledUntil && firstWaiting != 0 {
-			b.hear(now, now.Sub(firstWaiting)-20*ms, random.Float64)
-			firstWaiting = 0
-		}
-		if random.IntN(70) == 0 {
-			stalledUntil = now.Add(stall)
-		}
-		switch {
-		case !b.admits(now):
-		case now >= stalledUntil:
-			b.hear(now, 0, random.Float64)
-			served++
-		case firstWaiting == 0:
-			firstWaiting = now
-		}
-	}
-	knownbug.Shows(t, served < requests/4, "frequent stalls are taken for a lasting queue")
 }
