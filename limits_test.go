@@ -9,29 +9,24 @@ import (
 
 	"github.com/lanternfeed/ebb"
 	"github.com/lanternfeed/ebb/ebbtest"
+	"github.com/lanternfeed/ebb/internal/base/knownbug"
 )
 
 // These tests are expected to fail. Each shows a limit that docs/guarantees.md states, and is skipped while it stands.
 
-func expectedToFail(t *testing.T, failed bool, how string) {
-	t.Helper()
-	if failed {
-		t.Skip("expected to fail: ", how)
-	}
-	t.Error("the limit is gone: make this an ordinary test, and change the documents")
-}
-
-func TestAPlanThatReturnsBeforeItsGoroutineHasCalledIsNotServed(t *testing.T) {
-	replied := make(chan struct{})
+func TestAPlanThatReturnsBeforeAWorkerHasCalledIsNotServed(t *testing.T) {
+	tasks, replied := make(chan context.Context, 1), make(chan struct{})
+	go func() {
+		ctx := <-tasks
+		<-replied
+		callStage(ctx)
+	}()
 	got := do(t, ebbtest.Enhanced(t, "better", slowStages{}), func(ctx context.Context) (string, error) {
-		go func() {
-			<-replied
-			_ = ebb.Stage(ctx, "model").Invoke(ctx, "quick", nil, nil)
-		}()
+		tasks <- ctx
 		return "partial", nil
 	})
 	close(replied)
-	expectedToFail(t, got.Label == ebb.Enhanced, "a call that comes after the reply cannot be seen before it")
+	knownbug.Shows(t, got.Label == ebb.Enhanced, "a call that comes after the reply, from a goroutine that the plan did not start, cannot be seen before it")
 }
 
 func TestAPanicOnAPlansOwnGoroutineIsContained(t *testing.T) {
@@ -47,5 +42,5 @@ func TestAPanicOnAPlansOwnGoroutineIsContained(t *testing.T) {
 	run := exec.CommandContext(t.Context(), os.Args[0], "-test.timeout=1m", "-test.run=^"+t.Name()+"$")
 	run.Env = append(os.Environ(), child+"=1")
 	out, _ := run.CombinedOutput()
-	expectedToFail(t, bytes.Contains(out, []byte("panic: the plan's own")), "Go recovers a panic only on the goroutine that raised it")
+	knownbug.Shows(t, bytes.Contains(out, []byte("panic: the plan's own")), "Go recovers a panic only on the goroutine that raised it")
 }

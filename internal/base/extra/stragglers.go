@@ -35,6 +35,10 @@ type Code struct {
 type conduct struct {
 	watched atomic.Int32
 
+	looking      sync.Mutex // for one Offspring at a time
+	followed     atomic.Int32
+	doubtedUntil atomic.Int64 // a mono.Time
+
 	mu    sync.Mutex
 	ban   time.Duration
 	until atomic.Int64 // a mono.Time
@@ -48,7 +52,13 @@ func (s *Stragglers) of(plan Code) *conduct {
 	return c.(*conduct)
 }
 
-func (c *conduct) banned(now mono.Time) bool { return now < mono.Time(c.until.Load()) }
+func (c *conduct) banned(now mono.Time) bool { return before(now, &c.until) }
+
+// before is false of a time that was never set, even under testing/synctest, whose instants are negative.
+func before(now mono.Time, end *atomic.Int64) bool {
+	at := mono.Time(end.Load())
+	return at != 0 && now < at
+}
 
 // Note counts a straggler. If the plan was trusted until now, it returns how long the ban lasts, and otherwise zero.
 func (s *Stragglers) Note(now mono.Time, plan Code) (newBan time.Duration) {
@@ -65,8 +75,11 @@ func (s *Stragglers) Note(now mono.Time, plan Code) (newBan time.Duration) {
 
 // Vet returns an error while the plan's results are to be withheld.
 func (s *Stragglers) Vet(now mono.Time, plan Code) error {
-	if c, ok := s.plans.Load(plan); ok && c.(*conduct).banned(now) {
+	switch c := s.of(plan); {
+	case c.banned(now):
 		return failure.ErrStraggles
+	case before(now, &c.doubtedUntil):
+		return failure.ErrLingers
 	}
 	return nil
 }

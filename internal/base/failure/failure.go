@@ -42,6 +42,7 @@ var (
 	ErrPanicked   = errors.New("ebb: the plan panicked")
 	ErrUnfinished = errors.New("ebb: the plan returned while one of its calls or parts was still in progress")
 	ErrStraggles  = errors.New("ebb: the result is withheld, because this code lately began a call after it had returned; wait for the goroutines that it starts")
+	ErrLingers    = errors.New("ebb: the result is withheld, because this code lately returned while a goroutine that it had started was still running, and may yet call; wait for the goroutines that it starts")
 )
 
 var byCode = map[codes.Code]Cause{
@@ -66,7 +67,7 @@ func Describe(err error) (cause Cause, text string) {
 	switch {
 	case errors.Is(err, ErrPanicked):
 		cause = Panic
-	case errors.Is(err, ErrUnfinished), errors.Is(err, ErrStraggles):
+	case errors.Is(err, ErrUnfinished), errors.Is(err, ErrStraggles), errors.Is(err, ErrLingers):
 		cause = Unfinished
 	case errors.Is(err, served.ErrMixed):
 		cause = MixedVersions
