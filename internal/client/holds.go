@@ -58,15 +58,17 @@ func (c *Client) roomOf(remote *Remote) *Room {
 }
 
 // takeRoom is for a baseline that has just finished. It returns a channel that is closed when hold ends, or the process needs the reply to leave.
-func (r *race[T]) takeRoom(hold context.Context, a *attempt, now mono.Time) (giveUp <-chan struct{}, giveBack func()) {
+func (r *race[T]) takeRoom(hold context.Context, a *attempt, now mono.Time, pastPeak bool) (giveUp <-chan struct{}, giveBack func()) {
 	remote, _ := r.ctx.(*Remote)
 	in := r.client.roomOf(remote)
 	if a.returned.Load() != 0 {
-		in.with(func(in *room.Room) { in.Ahead(r.place) })
+		if !pastPeak {
+			in.with(func(in *room.Room) { in.Ahead(r.place) })
+		}
 		return hold.Done(), func() {}
 	}
 	hold, end := context.WithCancel(hold)
-	h, held := &room.Hold{Start: r.start, Place: r.place, End: end}, false
+	h, held := &room.Hold{Start: r.start, Place: r.place, PastPeak: pastPeak, End: end}, false
 	if in.with(func(r *room.Room) { held = r.Hold(now, h) }); !held {
 		end()
 		return hold.Done(), end

@@ -103,7 +103,7 @@ func (r *race[T]) await(baselineDone mono.Time, baselineErr error) (choose.Reaso
 		return choose.Failed, nil
 	}
 	r.mu.Lock()
-	a, maxWait, rationed := r.attempt, r.decision.Wait(baselineDone.Sub(r.start)), r.decision.NeedsRoom()
+	a, maxWait, pastPeak := r.attempt, r.decision.Wait(baselineDone.Sub(r.start)), !r.decision.NeedsRoom()
 	r.mu.Unlock()
 	hold := context.Background()
 	if maxWait > 0 {
@@ -111,11 +111,11 @@ func (r *race[T]) await(baselineDone mono.Time, baselineErr error) (choose.Reaso
 		hold, cancel = context.WithTimeout(hold, maxWait)
 		defer cancel()
 	}
-	giveUp := hold.Done()
+	giveUp, rationed := hold.Done(), true
 	for a != nil {
 		if rationed && (a.ctx.Err() == nil || a.returned.Load() != 0) {
 			var giveBack func()
-			giveUp, giveBack = r.takeRoom(hold, a, baselineDone)
+			giveUp, giveBack = r.takeRoom(hold, a, baselineDone, pastPeak)
 			defer giveBack()
 			rationed = false // A second choice has the same hold.
 		}

@@ -185,10 +185,10 @@ func (r *request) settle() {
 
 // takeRoom holds the reply, or gives its plan up if the client has no room for that.
 func (r *request) takeRoom() {
-	if r.hold != nil || !r.decision.NeedsRoom() {
+	if r.hold != nil {
 		return
 	}
-	hold := &room.Hold{Start: r.start(), Place: r.seat.Place, End: func() { r.attempt.end(r.attempt.place.Missed()) }}
+	hold := &room.Hold{Start: r.start(), Place: r.seat.Place, PastPeak: !r.decision.NeedsRoom(), End: func() { r.attempt.end(r.attempt.place.Missed()) }}
 	if r.client.room.Hold(r.client.now, hold) {
 		r.hold = hold
 	} else {

@@ -97,7 +97,7 @@ func (c *Chooser) decide(now mono.Time, in *Input, rnd uint64, first, d *Decisio
 		}
 	case first == nil && !r.dice.roll(in.Stalls.share(now, r.bid.cutoff)):
 		d.Reason = Starved
-	case first == nil && in.Crowded > 0 && d.NeedsRoom() && r.dice.roll(in.Crowded):
+	case first == nil && (in.Full && !d.NeedsRoom() || in.Crowded > 0 && d.NeedsRoom() && r.dice.roll(in.Crowded)):
 		d.Reason = Crowded
 	case r.dice.roll(r.bid.segment.Skip):
 		d.Reason = Ceiling

@@ -46,6 +46,8 @@ type Input struct {
 	Barred bool
 	// Crowded is the chance that the request must do without a plan, because its process could not hold its reply.
 	Crowded float64
+	// Full says that it must, even where its endpoint is allowed a slower p99.
+	Full bool
 	// Partial says that this is one of several calls that a request makes in a row. The earlier ones were held for HeldBefore.
 	Partial    bool
 	HeldBefore time.Duration
@@ -138,7 +140,7 @@ type Decision struct {
 	watched bool
 }
 
-// NeedsRoom reports whether the reply may be held only while its process has room. An endpoint that is allowed
+// NeedsRoom reports whether the reply may be held only within baseline's peak. An endpoint that is allowed
 // a slower p99 asks for more requests in progress than baseline ever has, so that cannot be its bound.
 func (d *Decision) NeedsRoom() bool { return d.SafeCutoff > 0 }
 

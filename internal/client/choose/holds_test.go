@@ -3,8 +3,6 @@ package choose
 import (
 	"testing"
 	"time"
-
-	"github.com/lanternfeed/ebb/internal/base/knownbug"
 )
 
 func TestCallsInARowShareATenthOfACutoff(t *testing.T) {
@@ -35,9 +33,12 @@ func TestAnExcludedRequestIsNotInItsClientsOwnTail(t *testing.T) {
 	}
 }
 
-// This is expected to fail: journal/bugs/bug-held-replies-get-requests-shed.md.
-func TestHoldsAreBoundedWhereP99MayRiseToo(t *testing.T) {
+func TestWhereP99MayRiseOnlyAFullProcessIsCrowded(t *testing.T) {
 	in, terms := request(2, 0, 0), testTerms()
 	in.Crowded, terms.Endpoints[0].SafeCutoffUs = 1, 0
-	knownbug.Shows(t, leased(terms).Decide(begin, &in, 1).Plan != nil, "under allow_slower_p99, a process with no room still holds replies")
+	for _, in.Full = range []bool{false, true} {
+		if d := leased(terms).Decide(begin, &in, 1); (d.Reason == Crowded) != in.Full || (d.Plan == nil) != in.Full {
+			t.Errorf("full is %t, and the decision %+v", in.Full, d)
+		}
+	}
 }

@@ -75,8 +75,7 @@ func (p *peak) note(now mono.Time, baselines int) {
 	p.present = max(p.present, baselines)
 }
 
-// room leaves places under the peak for requests that arrive together, before a reply can make way.
-func (p *peak) room() int {
-	most := max(p.present, p.former, 1)
-	return most - int(math.Sqrt(float64(most-1)))
-}
+func (p *peak) room() int { return roomUnder(max(p.present, p.former, 1)) }
+
+// roomUnder leaves places for requests that arrive together, before a reply can make way.
+func roomUnder(most int) int { return most - int(math.Sqrt(float64(most-1))) }

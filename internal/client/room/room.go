@@ -8,6 +8,7 @@
 //   - If no requests arrive while replies are held, they may be queueing outside, as for a worker that
 //     takes one at a time. Such a process holds replies for only a small share of its time.
 //
+// An endpoint that is allowed a slower p99 asks for more than that, and is bounded only by a limit that has been met.
 // journal/bugs/bug-held-replies-get-requests-shed.md has what each of the two does alone.
 package room
 
@@ -55,13 +56,16 @@ type Room struct {
 	lost [mostSpare + 1]float64
 
 	calls calls
+	limit limit
 }
 
 // Seat is what a request is told as it enters.
 type Seat struct {
 	// Crowded is the chance that it must do without a plan.
 	Crowded float64
-	Place   Place
+	// Full says that it must, even where its endpoint is allowed a slower p99.
+	Full  bool
+	Place Place
 	Call
 }
 
@@ -74,7 +78,7 @@ type Place struct {
 
 // Tell sets what a decision needs to know of the seat.
 func (s *Seat) Tell(in *choose.Input) {
-	in.Crowded, in.Partial, in.HeldBefore = s.Crowded, s.Partial, s.Held
+	in.Crowded, in.Full, in.Partial, in.HeldBefore = s.Crowded, s.Full, s.Partial, s.Held
 }
 
 // Hold is one reply's wait for its plan.
@@ -82,6 +86,8 @@ type Hold struct {
 	// Start and Place are the request's.
 	Start mono.Time
 	Place Place
+	// PastPeak says that its endpoint is allowed a slower p99.
+	PastPeak bool
 	// End makes the reply leave. It is for whoever Enter returns the hold to.
 	End func()
 }
@@ -107,13 +113,19 @@ func (r *Room) Enter(now, start mono.Time, endpoint string, signs Signs) (seat S
 		seat.Place, seat.Crowded = Place{own, spare}, max(r.lost[spare]-bearableLoss, 0)/(1-bearableLoss)
 	}
 	seat.Crowded = min(seat.Crowded, 1-leastTried)
-	return seat, r.makeWay(own)
+	r.limit.enter(r.at)
+	seat.Full = r.limit.full()
+	if end = r.makeWay(own); end == nil {
+		end = r.limit.makeWay()
+	}
+	return seat, end
 }
 
 // Leave notes that a request's reply has left, after being held for so long.
 func (r *Room) Leave(now mono.Time, seat *Seat, held time.Duration) {
 	r.calls.end(now, &seat.Call, held)
 	r.advance(now)
+	r.limit.leave(r.at)
 	r.all.open--
 	seat.Place.crowd.open--
 }
@@ -132,22 +144,33 @@ func (r *Room) learn(p Place, lost float64) {
 
 // Hold reports whether a reply may wait for its plan. If so, Unhold is due, however the wait ends.
 func (r *Room) Hold(now mono.Time, h *Hold) bool {
+	if h.PastPeak {
+		return r.limit.hold(h)
+	}
 	r.advance(now)
 	if r.behind += (1 - r.behind) / remembered; r.credit < 0 || r.spare(h.Place.crowd) < 0 {
 		r.learn(h.Place, 1)
 		return false
 	}
-	i := len(r.holds)
-	for i > 0 && r.holds[i-1].Start > h.Start {
-		i--
-	}
-	r.holds = slices.Insert(r.holds, i, h)
+	r.holds = byStartWith(r.holds, h)
 	r.count(h, 1, 0)
 	return true
 }
 
+func byStartWith(holds []*Hold, h *Hold) []*Hold {
+	i := len(holds)
+	for i > 0 && holds[i-1].Start > h.Start {
+		i--
+	}
+	return slices.Insert(holds, i, h)
+}
+
 // Unhold notes the end of a wait.
 func (r *Room) Unhold(now mono.Time, h *Hold) {
+	if h.PastPeak {
+		r.limit.unhold(h)
+		return
+	}
 	r.advance(now)
 	if i := slices.Index(r.holds, h); i >= 0 {
 		r.holds = slices.Delete(r.holds, i, i+1)

@@ -24,6 +24,13 @@ type Rule interface {
 // Service gets requests at random. Its baselines have a median of 20 ms and a p99 of 80 ms.
 type Service struct {
 	PerSecond float64
+	// Paced requests come at even intervals.
+	Paced bool
+	// Callers, unless zero, send all the requests instead. Each waits for its reply, and then for about Pause.
+	Callers int
+	Pause   time.Duration
+	// SlowerP99 says that its endpoint is allowed one.
+	SlowerP99 bool
 	// Each of its Processes takes Places requests at once. More queue, or are refused if it Sheds.
 	Processes, Places int
 	Sheds             bool
@@ -42,7 +49,8 @@ type Outcome struct {
 	Refused, Enhanced, Wasted float64
 }
 
-const requests = 50000
+// Where p99 may rise, plans begin gradually over the first warmUp requests, as in a safe start.
+const requests, warmUp = 50000, 500
 
 type event struct {
 	at mono.Time
@@ -69,32 +77,53 @@ type run struct {
 	processes []*process
 	queue     []request
 	times     []time.Duration
+
+	sent          int
+	random, other *rand.Rand
 }
 
 // Run gives each process a new rule. A seed always brings the same requests.
 func (s Service) Run(seed uint64, newRule func() Rule) Outcome {
-	r, random := &run{Service: s}, rand.New(rand.NewPCG(seed, 0))
-	other := rand.New(rand.NewPCG(seed, 1))
+	r := &run{Service: s, random: rand.New(rand.NewPCG(seed, 0)), other: rand.New(rand.NewPCG(seed, 1))}
 	for range s.Processes {
 		r.processes = append(r.processes, &process{Rule: newRule()})
 	}
-	var next mono.Time
-	for range requests {
-		next = next.Add(time.Duration(random.ExpFloat64() / s.PerSecond * 1e9))
+	for range s.Callers {
+		r.callAgain()
+	}
+	for next := mono.Time(0); s.Callers == 0 && r.sent < requests; r.arrive() {
+		gaps := 1.0
+		if !s.Paced {
+			gaps = r.random.ExpFloat64()
+		}
+		next = next.Add(time.Duration(gaps / s.PerSecond * 1e9))
 		r.advance(next)
-		r.queue = append(r.queue, request{next, time.Duration(20e6 * math.Exp(0.6*random.NormFloat64())), random.Float64(), time.Duration((0.5 + other.Float64()) * float64(s.Unseen))})
-		if p := r.processes[0]; s.Other > 0 {
-			seat := r.enter(p, "other")
-			r.after(time.Duration(random.ExpFloat64()*float64(s.Other)), func() { p.Leave(r.now, &seat, 0) })
-		}
-		if r.accept(); s.Sheds && len(r.queue) > 0 {
-			r.queue, r.Refused = nil, r.Refused+1.0/requests
-		}
 	}
 	r.advance(math.MaxInt64)
 	slices.Sort(r.times)
 	r.P99 = r.times[len(r.times)*99/100]
 	return r.Outcome
+}
+
+func (r *run) callAgain() {
+	const trip = 200 * time.Microsecond
+	r.after(time.Duration((0.5+r.other.Float64())*float64(r.Pause+trip)), func() {
+		if r.sent < requests {
+			r.arrive()
+		}
+	})
+}
+
+func (r *run) arrive() {
+	r.sent++
+	r.queue = append(r.queue, request{r.now, time.Duration(20e6 * math.Exp(0.6*r.random.NormFloat64())), r.random.Float64(), time.Duration((0.5 + r.other.Float64()) * float64(r.Unseen))})
+	if p := r.processes[0]; r.Other > 0 {
+		seat := r.enter(p, "other")
+		r.after(time.Duration(r.random.ExpFloat64()*float64(r.Other)), func() { p.Leave(r.now, &seat, 0) })
+	}
+	if r.accept(); r.Sheds && len(r.queue) > 0 {
+		r.queue, r.Refused = nil, r.Refused+1.0/requests
+	}
 }
 
 func (r *run) advance(to mono.Time) {
@@ -136,12 +165,16 @@ func (r *run) serve(p *process, q request) {
 		r.after(q.unseen, func() {
 			p.open--
 			r.times = append(r.times, r.now.Sub(q.arrived))
-			r.accept()
+			if r.accept(); r.Callers > 0 {
+				r.callAgain()
+			}
 		})
 	}
 	r.after(q.baseline, func() {
 		switch {
-		case q.luck < seat.Crowded:
+		case r.SlowerP99 && seat.Full, !r.SlowerP99 && q.luck < seat.Crowded:
+			reply()
+		case r.SlowerP99 && r.sent < warmUp && q.luck > float64(r.sent)/warmUp:
 			reply()
 		case r.Plan <= q.baseline:
 			p.Ahead(seat.Place)
@@ -154,7 +187,7 @@ func (r *run) serve(p *process, q request) {
 }
 
 func (r *run) hold(p *process, q request, place room.Place, reply func()) {
-	h, over := &room.Hold{Start: r.now.Add(-q.baseline), Place: place}, false
+	h, over := &room.Hold{Start: r.now.Add(-q.baseline), Place: place, PastPeak: r.SlowerP99}, false
 	end := func(as *float64) {
 		if !over {
 			over, *as = true, *as+1.0/requests

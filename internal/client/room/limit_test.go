@@ -1,0 +1,50 @@
+package room_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/base/knownbug"
+	"github.com/lanternfeed/ebb/internal/client/room/roomtest"
+)
+
+const longPlan = 300 * time.Millisecond
+
+func TestHoldsAreBoundedWhereP99MayRiseToo(t *testing.T) {
+	for name, s := range map[string]roomtest.Service{
+		"a limit that sheds": {PerSecond: 200, Places: 24, Sheds: true},
+		"one barely passed":  {PerSecond: 65, Places: 24, Sheds: true},
+		"a large one":        {PerSecond: 2000, Places: 200, Sheds: true},
+		"four threads":       {PerSecond: 60, Places: 4},
+		"sixteen threads":    {PerSecond: 200, Places: 16},
+	} {
+		s.Processes, s.Plan, s.SlowerP99 = 1, longPlan, true
+		o := s.Run(1, newRoom)
+		if t.Logf("%s: %+v", name, o); o.Refused > 0.006 || o.P99 > 2*longPlan || o.Enhanced < 0.001 {
+			t.Errorf("%s: requests were shed or queued, or too few plans were served", name)
+		}
+	}
+}
+
+func TestCallersThatMeetNoLimitKeepTheirPlansWhereP99MayRise(t *testing.T) {
+	const pause = 5 * time.Millisecond
+	for _, s := range []roomtest.Service{
+		{PerSecond: 5}, {PerSecond: 200}, {PerSecond: 20, Paced: true}, {PerSecond: 200, Paced: true},
+		{Callers: 1}, {Callers: 4}, {Callers: 32}, {Callers: 3, Pause: pause}, {Callers: 4, Pause: pause}, {Callers: 8, Pause: 10 * pause}, {Callers: 32, Pause: pause},
+	} {
+		s.Processes, s.Places, s.Plan, s.SlowerP99 = 1, 1000, longPlan, true
+		if o := s.Run(1, newRoom); o.Enhanced < 0.98 {
+			t.Errorf("%+v: %+v", s, o)
+		}
+	}
+}
+
+func TestSingleWorkersDoNotQueueWhereP99MayRise(t *testing.T) {
+	o := roomtest.Service{PerSecond: 80, Processes: 4, Places: 1, Plan: longPlan, SlowerP99: true}.Run(1, newRoom)
+	knownbug.Shows(t, o.P99 > 2*longPlan, "a worker with a queue looks like one caller that waits for each reply")
+}
+
+func TestNoRequestIsShedBeforeALimitIsFound(t *testing.T) {
+	o := roomtest.Service{PerSecond: 200, Processes: 1, Places: 24, Sheds: true, Plan: longPlan, SlowerP99: true}.Run(1, newRoom)
+	knownbug.Shows(t, o.Refused > 0, "a limit over baseline's peak shows only by refusing requests")
+}
