@@ -106,8 +106,9 @@ func (c *Chooser) decide(now mono.Time, in *Input, rnd uint64, first, d *Decisio
 			r.bid.Plans &= v.terms.secondChoices(&first.Assignment)
 		}
 		r.closeFanOuts(in.Shards)
-		if r.assign(d, in.Endpoint); in.Partial && d.NeedsRoom() {
-			left := max(r.bid.cutoff/cutoffPerAllowance-in.HeldBefore, 1)
+		r.assign(d, in.Endpoint)
+		if allowance := r.bid.cutoff / cutoffPerAllowance; (in.Partial || in.RestVaries > 2*allowance) && d.NeedsRoom() {
+			left := max(allowance-in.HeldBefore, 1)
 			d.MaxWait = min(cmp.Or(d.MaxWait, left), left)
 		}
 	}

@@ -13,6 +13,8 @@ const (
 	enoughMissed, longestGap = 12, 4
 	// It is tried again after limitLasts.
 	limitLasts = 10 * time.Minute
+	// Until then the top sinks by one for each topLasts in which it is not reached, since a limit may have been lowered.
+	topLasts = time.Minute
 	// Of a fixed set of callers, one refills the last place more slowly than several fill a lower one. refillSlack allows for chance in that.
 	refillSlack = 0.8
 )
@@ -24,7 +26,7 @@ type limit struct {
 	// Of the open requests, ended have had their holds ended, and await Unhold.
 	open, ended int
 	holds       []*Hold // the latest request's is last
-	// top is the most that have been open, which they last were at leftTop.
+	// top is the most that have lately been open, which they last were at leftTop.
 	top     int
 	leftTop mono.Time
 
@@ -77,6 +79,9 @@ func (l *limit) enter(now mono.Time) {
 		if l.lull = (lull{l.lull.gaps + 1, l.lull.lasted + min(gap, longestGap*l.usual.mean), now}); l.missed() < 0 {
 			l.lull = lull{}
 		}
+	}
+	if l.open < l.top-1 && now.Sub(l.leftTop) > topLasts && l.missed() < enoughMissed/2 {
+		l.top, l.leftTop, l.lull, l.refill = l.top-1, now, lull{}, gaps{}
 	}
 	l.open++
 	l.arrived, l.level, l.freed = now, l.open, 0
