@@ -5,6 +5,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/lanternfeed/ebb/internal/base/knownbug"
 )
 
 // A gRPC timeout starts again when the call arrives, so the context's deadline is later
@@ -65,8 +67,5 @@ func TestAHeldReplyReachesACallerWhoIsOverHalfItsTimeoutAway(t *testing.T) {
 	const timeout, roundTrip = time.Minute, 40 * time.Second
 	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	defer cancel()
-	if deadline(ctx, 0, 0)+roundTrip > timeout {
-		t.Skip("expected to fail: nothing in a request shows how far away its caller is")
-	}
-	t.Error("the limit is gone: make this an ordinary test, and change the documents")
+	knownbug.Shows(t, deadline(ctx, 0, 0)+roundTrip > timeout, "nothing in a request shows how far away its caller is")
 }

@@ -1,6 +1,10 @@
 package dispatch
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/lanternfeed/ebb/internal/base/knownbug"
+)
 
 // This test is expected to fail: journal/bugs/bug-large-replica-dies-slowly.md. Linux frees a killed
 // process's memory before it closes its sockets, and until then its dispatcher sees only silence.
@@ -9,11 +13,10 @@ func TestAKilledGateIsLeftWhileItsMemoryIsStillBeingFreed(t *testing.T) {
 	g := r.gates[shardA]
 	g.deaf = true
 	r.send(1, r.order(on("store")), through(0))
-	if r.wait(10 * ms); !g.using {
-		t.Fatal("the bug is gone: make this an ordinary test, and change the documents")
-	}
+	r.wait(10 * ms)
+	stillUsed := g.using
 	if r.wait(90 * ms); g.using {
 		t.Fatal("it is still used after 100 ms")
 	}
-	t.Skip("expected to fail: it is still used 10 ms after its death")
+	knownbug.Shows(t, stillUsed, "it is still used 10 ms after its death")
 }

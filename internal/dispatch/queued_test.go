@@ -32,7 +32,9 @@ func (r *rig) congested(id *uint64, trip time.Duration) bool {
 func TestADistantRelayIsNotTakenForACrowdedOne(t *testing.T) {
 	for _, distance := range []time.Duration{24 * ms, 75 * ms} {
 		r, id := newRig(t), new(uint64)
-		r.congested(id, distance)
+		for range steadyTrips {
+			r.congested(id, distance)
+		}
 		for i := range 100 {
 			if r.congested(id, distance+time.Duration(i%5)*ms) {
 				t.Fatalf("a steady round trip of %v was taken for a queue after %d s", distance, i)
@@ -48,10 +50,19 @@ func TestALongerRoundTripIsAQueueUntilItHasLastedTooLongForOne(t *testing.T) {
 	r, id := newRig(t), new(uint64)
 	r.congested(id, ms)
 	var lasted time.Duration
-	for lasted <= 2*distanceSpan && r.congested(id, 40*ms) {
+	for lasted <= 3*distanceSpan && r.congested(id, 40*ms) {
 		lasted += time.Second
 	}
-	if lasted < distanceSpan || lasted > 2*distanceSpan {
+	if lasted < distanceSpan || lasted > 2*distanceSpan+steadyTrips*time.Second {
 		t.Errorf("it was a queue for %v", lasted)
+	}
+}
+
+func TestAClientThatJoinsDuringAQueueDoesNotTakeItForDistance(t *testing.T) {
+	r, id := newRig(t), new(uint64)
+	for _, trip := range []time.Duration{50 * ms, 55 * ms, 35 * ms, 60 * ms, 45 * ms, 38 * ms, 50 * ms} {
+		if !r.congested(id, trip) {
+			t.Errorf("order %d, which took %v, was taken for quick", *id, trip)
+		}
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"math"
 	"testing"
 	"time"
+
+	"github.com/lanternfeed/ebb/internal/base/knownbug"
 )
 
 // sized serves a request of a random size, whose baseline takes perUnit for each unit, and in half of the cases queues.
@@ -82,9 +84,7 @@ func TestAFallInsideTheUsualSpreadTakesSeveralRequestsToSee(t *testing.T) {
 		c.heldUntil(30 * ms)
 	}
 	const p99 = 58 * ms * 7 / 10
-	if until := c.heldUntil(spread(p99, 0)); until <= p99*11/10 {
-		t.Errorf("the first reply after the fall is held only until %v, so this is no longer expected to fail", until)
-	}
+	knownbug.Shows(t, c.heldUntil(spread(p99, 0)) > p99*11/10, "the first reply after the fall is held past the new p99")
 }
 
 func TestARareCacheHitCostsOtherRequestsLittle(t *testing.T) {

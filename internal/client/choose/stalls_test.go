@@ -4,6 +4,8 @@ import (
 	"math"
 	"testing"
 	"time"
+
+	"github.com/lanternfeed/ebb/internal/base/knownbug"
 )
 
 func TestAProcessThatStallsHoldsItsPlansBack(t *testing.T) {
@@ -77,8 +79,6 @@ func TestPlansAreHeldBackOnlyWhileStallsTakeMoreTimeThanP99Allows(t *testing.T) 
 
 // This test is expected to fail. A quota's first stall looks like a lone pause, so plans go on into the second.
 func TestPlansStopAtAQuotasFirstStall(t *testing.T) {
-	if s, _ := (Stalls{}).With(begin, 50*ms); s.share(begin, 40*ms) == 1 {
-		t.Skip("expected to fail: every request may still have a plan")
-	}
-	t.Error("the bug is gone: make this an ordinary test, and change the documents")
+	s, _ := (Stalls{}).With(begin, 50*ms)
+	knownbug.Shows(t, s.share(begin, 40*ms) == 1, "every request may still have a plan")
 }
