@@ -68,3 +68,32 @@ func TestALargeCallIsKeptOnlyUntilItsAnswerOrItsPlansEnd(t *testing.T) {
 		t.Errorf("%d are kept after the plan's end", len(a.withheld))
 	}
 }
+
+func TestAReadWithItsOwnTimeoutWaitsForADistantRelayUnlessItsPlanDetachesReads(t *testing.T) {
+	const slowRead, trip, timeout = time.Millisecond, 24 * time.Millisecond, 10 * time.Second
+	for _, detaches := range []bool{false, true} {
+		a, ctx := unanswered(t, slowRead)
+		if detaches {
+			ctx = context.WithoutCancel(ctx)
+		}
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		first, _ := a.patience(ctx, 0, trip)
+		_ = Read(ctx, "rows", func() error { return nil })
+		if next, _ := a.patience(ctx, 0, trip); first > slowRead || (next > trip) == detaches {
+			t.Errorf("a plan that detaches reads (%t) waits %v at first, and then %v", detaches, first, next)
+		}
+	}
+}
+
+func TestAPlanWithNoRoomForALaterStageIsNotRefused(t *testing.T) {
+	a, ctx := unanswered(t, 0)
+	for _, want := range []choose.Reason{choose.Refused, choose.Late} {
+		a.step(func(now mono.Time) {
+			if got := a.noRoomLocked(now); got != want {
+				t.Errorf("got %v, want %v", got, want)
+			}
+		})
+		a.call(scopeOf(ctx), []*pb.Step{{}})
+	}
+}

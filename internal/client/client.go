@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/lanternfeed/ebb/internal/base/extra"
@@ -47,6 +48,10 @@ type Client struct {
 	tally   tally
 	room    Room
 	escapes extra.Escapes
+	// attached has, by extra.Code, whether all of its reads that gave up a turn have ended with it.
+	attached sync.Map
+	// answered has the stores that baseline has read without an error.
+	answered sync.Map
 	// stragglers has the plans that return without their calls.
 	stragglers extra.Stragglers
 	// failures counts plans that failed. panics rations the log, and includes plans that were already given up.

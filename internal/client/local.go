@@ -25,7 +25,7 @@ func Local(ctx context.Context, stage string, work func(context.Context) error) 
 		}
 		turn, err := cores.Take(ctx, cost)
 		if a := scopeOf(ctx).attempt; errors.Is(err, cores.ErrNoQuota) {
-			a.step(func(now mono.Time) { a.endLocked(now, choose.Refused) })
+			a.step(func(now mono.Time) { a.endLocked(now, a.noRoomLocked(now)) })
 		}
 		if err != nil {
 			return 0, err
@@ -33,6 +33,18 @@ func Local(ctx context.Context, stage string, work func(context.Context) error) 
 		defer func() { cpu = turn.End() }()
 		return 0, work(context.WithValue(ctx, turnKey{}, turn))
 	})
+}
+
+// noRoomLocked is the ending of a plan that has no room for its next stage. Refused would say that none of it ran.
+func (a *attempt) noRoomLocked(now mono.Time) choose.Reason {
+	ran := len(a.answers) > 0
+	for stage, spent := range a.spent {
+		ran = ran || spent > 0 || a.place.Held(now, stage) > 0
+	}
+	if ran {
+		return choose.Late
+	}
+	return choose.Refused
 }
 
 // Yield is ebb.Yield.

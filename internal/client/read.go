@@ -60,10 +60,12 @@ func TimedRead(ctx context.Context, store string, read func() (time.Duration, er
 // awaitTurn returns nil once the plan may read a stage's store. After an error the plan must end.
 func (a *attempt) awaitTurn(ctx context.Context, stage int) error {
 	turn, waits := make(chan struct{}), true
+	var trip time.Duration
 	a.step(func(now mono.Time) {
 		switch {
 		case a.ending != choose.Chosen:
 		case a.place.MayRead(stage):
+			trip = a.place.TurnTrip()
 			a.sendLocked(a.place.Enter(now, stage))
 			a.sendLocked(a.place.BeginRead(stage, func() {
 				waits = false
@@ -73,11 +75,12 @@ func (a *attempt) awaitTurn(ctx context.Context, stage int) error {
 			a.endLocked(now, choose.StoreBusy)
 		}
 	})
-	if patience, limited := a.patience(ctx, stage); limited {
+	if patience, limited := a.patience(ctx, stage, trip); limited {
 		defer time.AfterFunc(patience, func() {
 			a.step(func(now mono.Time) {
-				if waits {
+				if waits && a.ending == choose.Chosen {
 					a.endLocked(now, choose.StoreBusy)
+					a.noteAttachment(ctx)
 				}
 			})
 		}).Stop()

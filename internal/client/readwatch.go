@@ -29,6 +29,8 @@ type Reads struct {
 type readWatchKey struct{}
 
 type readWatch struct {
+	answered *sync.Map // the client's
+
 	mu   sync.Mutex
 	open int
 	Reads
@@ -40,7 +42,7 @@ func isWatched(d *choose.Decision) bool {
 
 // watched runs a baseline, and meters its reads.
 func watched[T any](ctx context.Context, c *Client, endpoint string, baseline func(context.Context) (T, error)) (T, error) {
-	w := new(readWatch)
+	w := &readWatch{answered: &c.answered}
 	defer func() {
 		w.mu.Lock()
 		defer w.mu.Unlock()
@@ -61,10 +63,14 @@ func (w *readWatch) read(ctx context.Context, store string, read func() (time.Du
 	w.mu.Unlock()
 
 	took, err := read()
+	_, answered := w.answered.Load(store)
+	if err == nil && !answered {
+		w.answered.Store(store, true)
+	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	// An error may be the store's answer, as for a missing key. One that took no round trip only makes the limit stricter.
-	if w.open--; ctx.Err() == nil {
+	// An error may have taken no round trip. But it may also be the store's answer, as for a missing key, so it counts while there is no other.
+	if w.open--; ctx.Err() == nil && (err == nil || !answered) {
 		w.Quickest[i] = min(cmp.Or(w.Quickest[i], took), took)
 	}
 	return err

@@ -27,3 +27,18 @@ func TestAWatchedBaselineReportsItsRoundTripsAndItsQuickestRead(t *testing.T) {
 		t.Errorf("the leader is told %v", stores)
 	}
 }
+
+func TestAnInstantErrorIsNotAStoresRoundTrip(t *testing.T) {
+	c := &Client{meter: meter.NewClient(1)}
+	for _, r := range []struct {
+		took time.Duration
+		err  error
+	}{{time.Millisecond, nil}, {1, io.ErrClosedPipe}} {
+		_, _ = watched(t.Context(), c, "home", func(ctx context.Context) (string, error) {
+			return "", TimedRead(ctx, "rows", func() (time.Duration, error) { return r.took, r.err })
+		})
+	}
+	if got := c.meter.Drain(time.Second).Stores[0].QuickestBaselineNs; got != int64(time.Millisecond) {
+		t.Errorf("the quickest read is said to take %d ns", got)
+	}
+}

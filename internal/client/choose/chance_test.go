@@ -92,3 +92,14 @@ func TestAFreeControlNeedsNoBookingAndARefusalStaysTreated(t *testing.T) {
 		t.Error("nothing was booked")
 	}
 }
+
+func TestOnlyAPlanOnShardsIsSaidToFindOneBusy(t *testing.T) {
+	in := request(1, 2, 0)
+	in.Has = func(string) bool { return false }
+	for want, stage := range map[Reason]Stage{ShardBusy: {Sharded: true}, Refused: {Kind: Store}} {
+		first := Decision{Book: &Plan{Name: "web", Stages: []Stage{{}, stage}}}
+		if d := leased(testTerms()).Instead(begin, &in, 1, &first); d.Reason != want || d.About != "web" {
+			t.Errorf("with the stage %+v, got %+v", stage, d)
+		}
+	}
+}

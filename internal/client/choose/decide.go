@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
@@ -21,7 +22,7 @@ func (c *Chooser) Decide(now mono.Time, in *Input, rnd uint64) (d Decision) {
 // never learn that they would have been, so the token names both draws.
 func (c *Chooser) Switch(now mono.Time, in *Input, rnd uint64, first *Decision) Decision {
 	d := c.second(now, in, rnd, first, true)
-	if d.Reason == ShardBusy {
+	if d.Plan == nil && d.Reason != Holdout {
 		d.Reason = Late
 	}
 	return d
@@ -42,7 +43,10 @@ func (c *Chooser) second(now mono.Time, in *Input, rnd uint64, first *Decision, 
 		d.Passed, d.PassedClass = first.Plan, first.Class
 	}
 	if d.Plan == nil && d.Reason != Holdout {
-		d.Reason, d.About = ShardBusy, first.Book.Name
+		d.Reason, d.About = Refused, first.Book.Name
+		if slices.ContainsFunc(first.Book.Stages, func(st Stage) bool { return st.Sharded }) {
+			d.Reason = ShardBusy
+		}
 	}
 	return d
 }

@@ -218,7 +218,7 @@ func (a *Attempt) Follow(now mono.Time, c *choose.Chooser, in *choose.Input, rnd
 	case a.Verdict == pb.Verdict_VERDICT_BUSY && d.Book != nil && a.permit.started == 0:
 		*d = c.Instead(now, in, rnd, d)
 	case a.Verdict == pb.Verdict_VERDICT_STORE_BUSY && d.Book != nil:
-		if *d = c.Instead(now, in, rnd, d); d.Reason == choose.ShardBusy {
+		if *d = c.Instead(now, in, rnd, d); d.Plan == nil && d.Reason != choose.Holdout {
 			d.Reason = choose.StoreBusy
 		}
 	case a.Verdict == pb.Verdict_VERDICT_SWITCH && d.Book != nil:

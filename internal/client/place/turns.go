@@ -41,6 +41,9 @@ func (a *Attempt) tell(news ...*pb.StoreReads) *pb.FromClient {
 	return &pb.FromClient{Id: a.ID, Reads: news}
 }
 
+// TurnTrip is how long it takes to ask for a turn.
+func (a *Attempt) TurnTrip() time.Duration { return a.Line.trip }
+
 // MayRead reports whether the plan may read a stage's store again. If not, it ends as StoreBusy.
 func (a *Attempt) MayRead(stage int) bool { return !a.permit.reads[stage].tooSlow }
 
