@@ -1,11 +1,24 @@
-# An idle relay 24 ms away ends nearly all plans (open)
+# An idle relay 24 ms away ended nearly all plans
 
 **Found by:** A tester, which is a model.
 
 **How it showed:** 0.3% of requests were enhanced, where 0.4 had over 80%.
 
-**Cause:** [The backoff for crowded relays](bug-crowded-relays.md) takes distance for a queue.
+**Cause:** [The backoff for crowded relays](bug-crowded-relays.md) took distance for a queue.
 
-**What failed:** `bench/patches/pauses-and-distance.patch` leaves out a client's quickest round trip, and the time for which the dispatcher was due and did not run. With it, a form of `TestARelayThatOftenStallsKeepsMuchOfItsWork` that has a real dispatcher serves 88%. `crowded-relays` fails no request, but breaks latency: 1.87% over the limit with seed 4101, which held, and 1.46% with seed 2, which had 1.03%. Counting every silence as a pause broke three seeds of four. The two halves were not run apart, which is the next thing to try.
+**Fix:** An order must pass its client's distance by as much again, or by 20 ms. Distance is the quickest round trip of the last 30 to 60 s, so a longer route is learned too. It counts only once four round trips have been within a fifth of it.
 
-**Test:** `TestADistantRelayIsNotTakenForACrowdedOne`, expected to fail.
+**Tests:** `TestADistantRelayIsNotTakenForACrowdedOne`, `TestALongerRoundTripIsAQueueUntilItHasLastedTooLongForOne` and `TestAClientThatJoinsDuringAQueueDoesNotTakeItForDistance`.
+
+**What failed:** Each version also had [the fix for pauses](bug-stalling-relay-loses-plans.md), and none failed a request in `crowded-relays`. These are that scenario's worst windows, as the share over the limit where latency did not hold. 1% is allowed.
+
+| Version | Seed 4101 | 1 | 2 | 3 |
+|---|---|---|---|---|
+| Neither fix | Holds | Holds | 1.03% | Holds |
+| Any quickest trip, and hosts checked more often during a watch for pauses | 1.87% | 6.42% | 1.46% | 1.27% |
+| Any quickest trip, and a timer of the watch's own | Holds | Holds | 2.02% | 1.02% |
+| Shipped | Holds | Holds | 1.03% | 2.11% |
+
+A trace of the third showed clients with one or two orders, all made during a queue, whose distance was said to be up to 73 ms. That is why it must be steady. Counting every silence as a pause broke three seeds of four.
+
+**Cost:** A new distant client spaces out its plans for its first few seconds.

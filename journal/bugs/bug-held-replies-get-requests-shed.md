@@ -36,4 +36,4 @@ The rivals were not run in the lab's scenarios, since they fail here.
 **Cost:** The tester's case enhances 56% of requests, where it had about 75%. A plan that takes many times baseline's mean loses most of its coverage: one of 150 ms, beside a mean of 37 ms in ten threads, fell from 82% to 25%, and one of 300 ms beside 17 ms to 2%.
 With `ebb lab sim NAME --pairs 1 --no-more-pairs`, the first two rules alone took harvest from 0.629 to 0.633 in `steady`, from 0.513 to 0.547 in `mass-reclaim`, and from 0.792 to 0.736 in `thin-traffic`.
 
-**What it does not bound:** An endpoint whose cutoff `allow_slower_p99` sets, which asks for more requests in progress than baseline has. Its holds can still fail requests, so `TestHoldsAreBoundedWhereP99MayRiseToo` is expected to fail. Nor a limit that several processes share, since each goes by its own peak.
+**What it does not bound:** An endpoint whose cutoff `allow_slower_p99` sets, which [has a looser bound](bug-slower-p99-lifts-bound-on-holds.md). Nor a limit that several processes share, since each goes by its own peak.

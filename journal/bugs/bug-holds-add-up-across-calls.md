@@ -14,6 +14,4 @@
 
 **Cost:** The case enhances 1% of calls, where it had 80%, since its plan takes over twice baseline's median.
 
-**What remains:** Work after the last `Do`, and calls with nothing in common, cannot be seen. `TestAHoldBeforeOtherWorkIsBoundedToo` is expected to fail.
-
-**Tried for that:** `bench/patches/work-after-do.patch` counts a Go request until its context ends. In the queueing model, eight threads with 40 ms of later work keep their p99, which otherwise doubles, but only 1% of requests are enhanced. A limit that sheds still refuses 0.43%, against 0.13% with no plan. It is left out until it has been run on real processes.
+**What remains:** Calls with nothing in common cannot be seen, and [work after the last `Do`](bug-work-after-do-is-not-counted.md) only in Go.

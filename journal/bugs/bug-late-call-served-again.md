@@ -19,4 +19,4 @@
 **Wrong guesses:** That a sound plan which gives up on a timeout would be lost. One that returns an error is not counted, and one that returns a result without its calls is not sound.
 That the ban could go by the plan's name: `TestExtraWorkThroughADispatcher` runs sound and unsound functions under one name, as two endpoints may.
 
-**Left:** The first reply, if its call comes after the hold, and a goroutine that sees its context end and never calls. Until a call begins, such a plan has done just what a sound one does. `TestAPlanThatReturnsBeforeItsGoroutineHasCalledIsNotServed` is expected to fail.
+**Left:** The first reply, if its call comes after the hold, and a goroutine that sees its context end and never calls. [A later fix](bug-goroutine-calls-after-the-hold.md) narrowed the first.

@@ -8,4 +8,6 @@
 
 **Fix:** A stall that overlaps the last one counted is the same stall. The agent dates it by when the reply left.
 
-**Tests:** `TestAProcessThatStallsHoldsItsPlansBack` in internal/client/choose. The case has no `starved` reply after the pause. It cannot judge any more, since it wants half of the replies enhanced, and [the bound on holds](bug-held-replies-get-requests-shed.md) left 25% and 35% in two runs.
+**Tests:** `TestAProcessThatStallsHoldsItsPlansBack` in internal/client/choose. `bench/cases/one-pause-starves-agents-client` has no `starved` reply after the pause.
+
+**The tester's case** wants half of the replies enhanced with default settings, and [the bound on holds](bug-held-replies-get-requests-shed.md) left 25% and 35% in two runs. That takes about six holds where baseline alone seldom has over four requests, and a service whose limit is five would look the same until it had refused one. So its replacement sets `allow_slower_p99`, with the same load, pause and thresholds.

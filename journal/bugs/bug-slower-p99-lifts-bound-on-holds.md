@@ -1,0 +1,22 @@
+# With `allow_slower_p99`, holds filled a service for as long as the plan ran
+
+**Found by:** The author of [the bound on holds](bug-held-replies-get-requests-shed.md), a model.
+
+**How it showed:** In the queueing model, a plan of 300 ms had 54% of requests shed by a limit of 24, and queued requests for minutes before 16 threads.
+
+**Cause:** Such an endpoint asks for more requests in progress than baseline has, so baseline's peak could not bound it, and nothing else did.
+
+**Fix:** A process looks for a number of requests in progress at which arrivals go missing. Once 12 have, it keeps its holds under that number, less its square root, for 10 minutes or until an arrival passes it.
+A fixed set of callers also stops sending at some number. But there one caller refills the last place, more slowly than several fill a lower one, so that is left alone.
+
+**Tests:** `TestHoldsAreBoundedWhereP99MayRiseToo` and `TestCallersThatMeetNoLimitKeepTheirPlansWhereP99MayRise` in internal/client/room, on seeds 1 to 12 while it was written. `TestWhereP99MayRiseOnlyAFullProcessIsCrowded` in choose, and `bench/cases/slower-p99-fills-the-threads` on real processes.
+
+**What failed:**
+
+- Measuring the usual gap only well under the top. A process that fills at once never has such a gap, so those that end in a new top count too.
+- Counting the gaps of a queue that refills several places at once. They made the usual gap zero, and a pool looked like a fixed set of callers.
+- Lowering the top each second in which it was not reached. A finding that wavered was lost, and 4.5% were shed.
+
+**Cost:** At a limit, about 40% of requests start a plan that then loses its place. One of seven seeds with no limit lost 2% of its plans to a false finding.
+
+**What remains:** The limit shows only by refusing requests: 18 to 253 of 50,000 in the model, over seven seeds of an earlier version (`TestNoRequestIsShedBeforeALimitIsFound`). A worker that takes one or two requests at a time, with a queue, does just what callers do who wait for each reply (`TestSingleWorkersDoNotQueueWhereP99MayRise`). Both tests are expected to fail. A limit on one route, or one that several processes share, is found only if the process stops at a steady number.

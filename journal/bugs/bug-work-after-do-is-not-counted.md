@@ -1,0 +1,15 @@
+# Work after a request's last `Do` was not counted
+
+**Found by:** A model, while fixing [holds that add up](bug-holds-add-up-across-calls.md).
+
+**How it showed:** In `go run -C bench ./holds`, eight threads with 40 ms of later work had twice their p99.
+
+**Cause:** The room took a request's worker for free once `Do` had returned, and took a hold under the cutoff for harmless.
+
+**Fix:** In Go, a request counts until its context ends. One in 16 is watched, or all while their later work takes over 2 ms. Where that work varies by over a fifth of the cutoff, a reply waits a tenth of it. Those eight threads keep their p99.
+
+**Tests:** `TestWorkAfterACallIsSeenByItsRequestsOwnContext`, two rows of `TestHoldsNeitherShedNorQueueRequests`, `TestACallThatVaryingWorkFollowsWaitsATenthOfACutoff` and `TestARequestIsWatchedUntilItsContextEnds`.
+
+**Cost:** They enhance 2% of requests, where they had 76%. With no limit, over 40% still are.
+
+**What remains:** Python, Java and the front have no context that ends with the request (`TestAHoldBeforeOtherWorkIsBoundedToo`). Ending a hold frees no place until the later work is done, so a limit that sheds 0.13% with no plan sheds 0.43% (`TestNoRequestIsShedWhereMostWorkFollowsTheCall`). Both tests are expected to fail.
