@@ -19,6 +19,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/lanternfeed/ebb/gate"
+	"github.com/lanternfeed/ebb/internal/wire/upgrade"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -31,20 +32,16 @@ const (
 
 // Middleware tells g of each baseline request, so that extra work gives way to it. It drops the
 // caller's Ebb-* headers, which anyone could have written. Extra work passes through untouched, so
-// one wrapped handler may serve both kinds. A WebSocket or a tunnel counts only until it is open.
+// one wrapped handler may serve both kinds. A request for a WebSocket or a tunnel is not counted, since it
+// may idle for hours, and to see it open Middleware would have to hide its ResponseWriter's own methods.
 func Middleware(g *gate.Gate, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if gate.IsExtra(r.Context()) {
 			next.ServeHTTP(w, r)
 			return
 		}
-		call := g.Admit(r.Context())
-		if r.Header.Get("Upgrade") == "" && r.Method != http.MethodConnect {
-			defer call.End()
-		} else {
-			u := &upgrading{ResponseWriter: w, call: call}
-			defer u.over.Do(u.call.End)
-			w = u
+		if !upgrade.Asked(r.Method, r.Header) {
+			defer g.Admit(r.Context()).End()
 		}
 		clean := withoutEbbHeaders(r)
 		if clean != r && r.MultipartForm == nil {

@@ -44,3 +44,24 @@ func TestAnOpenWebSocketIsNoRequestInProgress(t *testing.T) {
 		t.Errorf("baseline is said to have worked for %v more", busy)
 	}
 }
+
+func TestMiddlewareHidesNothingOfAWriterAndCountsARequestThatOnlyOffersAnUpgrade(t *testing.T) {
+	g, err := gate.New(gate.Config{Pool: "web", Cores: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer g.Close()
+	for protocol, want := range map[string]bool{"": true, "h2c": true, "TLS/1.2": true, "websocket": false} {
+		own, r := httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil)
+		r.Header.Set("Upgrade", protocol)
+		before := g.Stats().BaselineBusy
+		Middleware(g, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			if time.Sleep(time.Millisecond); w != own {
+				t.Errorf("with Upgrade: %s, the handler got a %T", protocol, w)
+			}
+		})).ServeHTTP(own, r)
+		if counted := g.Stats().BaselineBusy > before; counted != want {
+			t.Errorf("with Upgrade: %s, counted is %t", protocol, counted)
+		}
+	}
+}

@@ -1,6 +1,6 @@
 # `shard_busy` and `refused` were not always true
 
-**Found by:** A tester, which is a model, for the first. A model found the second by reading.
+**Found by:** Testers, which are models.
 
 **How it showed:** 39% of replies said `shard_busy` in a cluster with no shards. A plan whose `Local` found no CPU quota said `refused`, though its earlier stages had run.
 

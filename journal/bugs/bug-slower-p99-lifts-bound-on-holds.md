@@ -16,7 +16,8 @@ A fixed set of callers also stops sending at some number. But there one caller r
 - Measuring the usual gap only well under the top. A process that fills at once never has such a gap, so those that end in a new top count too.
 - Counting the gaps of a queue that refills several places at once. They made the usual gap zero, and a pool looked like a fixed set of callers.
 - Lowering the top each second in which it was not reached. A finding that wavered was lost, and 4.5% were shed.
+- Trusting the usual gap for good. Six callers with no pause, in `TestAZoneBorrowsAReplicaUntilItsBytesCostTooMuch`, were taken for a pool and kept 0.3% of their plans. A limit now counts only if baseline fits under it at the usual gap, and is dropped if the rush that follows lasts longer than a queue could.
 
-**Cost:** At a limit, about 40% of requests start a plan that then loses its place. One of seven seeds with no limit lost 2% of its plans to a false finding.
+**Cost:** At a limit, about 40% of requests start a plan that then loses its place. With no limit, a false finding cost up to 4% of plans in the model.
 
 **What remains:** The limit shows only by refusing requests: 18 to 253 of 50,000 in the model, over seven seeds of an earlier version (`TestNoRequestIsShedBeforeALimitIsFound`). A worker that takes one or two requests at a time, with a queue, does just what callers do who wait for each reply (`TestSingleWorkersDoNotQueueWhereP99MayRise`). Both tests are expected to fail. A limit on one route, or one that several processes share, is found only if the process stops at a steady number.

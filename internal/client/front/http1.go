@@ -6,6 +6,8 @@ import (
 	"io"
 	"sync"
 	"time"
+
+	"github.com/lanternfeed/ebb/internal/wire/upgrade"
 )
 
 // headTimeout is how long a request's head may take to arrive, once it has begun.
@@ -66,7 +68,7 @@ func (h *http1) serveRequest() bool {
 	if _ = h.caller.SetReadDeadline(time.Time{}); err != nil {
 		return false
 	}
-	if needsTunnel(r) {
+	if upgrade.Asked(r.method, r.header) { // A mere offer of HTTP/2 or TLS is declined, so that the request can have a plan.
 		h.tunnel(r)
 		return false
 	}

@@ -9,18 +9,10 @@ import (
 	"io"
 	"net/http"
 	"strconv"
-	"strings"
 	"sync"
 
 	"github.com/lanternfeed/ebb/internal/host/conduit"
 )
-
-// needsTunnel is false for the offers of HTTP/2 and of TLS that some clients make with every request.
-// The front declines those, so that the request can have a plan.
-func needsTunnel(r *http1Message) bool {
-	upgrade := strings.ToLower(r.header.Get("Upgrade"))
-	return r.method == http.MethodConnect || upgrade != "" && upgrade != "h2c" && !strings.HasPrefix(upgrade, "tls/")
-}
 
 // tunnel gives a caller that asks for another protocol a new backend connection, and copies bytes both ways.
 // If the backend declines, the connection ends with its answer.

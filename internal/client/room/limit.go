@@ -17,6 +17,10 @@ const (
 	topLasts = time.Minute
 	// Of a fixed set of callers, one refills the last place more slowly than several fill a lower one. refillSlack allows for chance in that.
 	refillSlack = 0.8
+	// Ending holds is of use only if baseline fits under the top at the usual gap. workSlack allows for chance, and leastWork for a scheduler.
+	workSlack, leastWork = 1.5, 2 * time.Millisecond
+	// A queue that holds have made is gone after longestDrain arrivals, and drainPerPlace more for each place.
+	longestDrain, drainPerPlace, rushRate = 512, 8, 1.3
 )
 
 // limit bounds the holds that are meant to pass baseline's peak. It can only find a process's limit by meeting it,
@@ -38,6 +42,12 @@ type limit struct {
 	// usual is the gap after an arrival that is known to have left room, and refill is for how long the top place stays free.
 	usual, refill gaps
 	lull          lull
+	// work is baseline's time for each arrival. worked is that since the latest, as of at.
+	work   gaps
+	worked time.Duration
+	at     mono.Time
+	// rushed counts the arrivals that have lately found it full with no hold, or have come at over rushRate times the usual rate.
+	rushed float64
 }
 
 // lull is a run of gaps that began at the top, and have in all been longer than usual.
@@ -69,8 +79,18 @@ func (l *limit) missed() float64 {
 	return float64(l.lull.lasted)/float64(max(l.usual.mean, 1)) - float64(l.lull.gaps)
 }
 
+// advance precedes every change to the number of baselines.
+func (l *limit) advance(now mono.Time) {
+	l.worked += time.Duration(l.open-l.ended-len(l.holds)) * now.Sub(l.at)
+	l.at = now
+}
+
 func (l *limit) enter(now mono.Time) {
-	switch gap := now.Sub(l.arrived); {
+	l.advance(now)
+	l.work.note(l.worked)
+	l.worked = 0
+	gap := now.Sub(l.arrived)
+	switch {
 	case l.level == 0:
 	case l.open == l.top, l.level <= l.top-l.margin() && l.arrived.Sub(l.leftTop) > l.usual.mean: // A queue refills several places at once.
 		l.usual.note(gap)
@@ -88,10 +108,26 @@ func (l *limit) enter(now mono.Time) {
 	if l.open > l.top || l.lull.gaps > 0 && now.Sub(l.lull.latest) > limitLasts {
 		l.top, l.lull, l.refill = max(l.top, l.open), lull{}, gaps{}
 	}
+	l.drain(gap)
+}
+
+// drain forgets a limit if the rush that follows it goes on for longer than any queue. The usual gap was then wrong, as for callers who send at once.
+func (l *limit) drain(gap time.Duration) {
+	switch {
+	case !l.found():
+		return
+	case len(l.holds) == 0 && l.full():
+		l.rushed++
+	default:
+		l.rushed = max(l.rushed+1-rushRate*float64(gap)/float64(l.usual.mean), 0)
+	}
+	if l.rushed > float64(longestDrain+drainPerPlace*l.top) {
+		l.rushed, l.usual, l.lull = 0, gaps{}, lull{}
+	}
 }
 
 func (l *limit) leave(now mono.Time) {
-	if l.open == l.top {
+	if l.advance(now); l.open == l.top {
 		l.leftTop = now
 	}
 	if l.open--; l.freed == 0 {
@@ -100,7 +136,9 @@ func (l *limit) leave(now mono.Time) {
 }
 
 func (l *limit) found() bool {
-	return l.missed() >= enoughMissed && float64(l.refill.mean) < refillSlack*float64(l.margin())*float64(l.usual.mean)
+	usual := float64(l.usual.mean)
+	return l.missed() >= enoughMissed && float64(l.refill.mean) < refillSlack*float64(l.margin())*usual &&
+		float64(max(l.work.mean, leastWork)) < workSlack*float64(l.top)*usual
 }
 
 // full reports whether a limit has been found, and too few places under it are free.
@@ -118,15 +156,16 @@ func (l *limit) makeWay() (end *Hold) {
 	return end
 }
 
-func (l *limit) hold(h *Hold) bool {
-	if l.full() {
+func (l *limit) hold(now mono.Time, h *Hold) bool {
+	if l.advance(now); l.full() {
 		return false
 	}
 	l.holds = byStartWith(l.holds, h)
 	return true
 }
 
-func (l *limit) unhold(h *Hold) {
+func (l *limit) unhold(now mono.Time, h *Hold) {
+	l.advance(now)
 	if i := slices.Index(l.holds, h); i >= 0 {
 		l.holds = slices.Delete(l.holds, i, i+1)
 	} else {

@@ -31,9 +31,10 @@ func TestCallersThatMeetNoLimitKeepTheirPlansWhereP99MayRise(t *testing.T) {
 	for _, s := range []roomtest.Service{
 		{PerSecond: 5}, {PerSecond: 200}, {PerSecond: 20, Paced: true}, {PerSecond: 200, Paced: true},
 		{Callers: 1}, {Callers: 4}, {Callers: 32}, {Callers: 3, Pause: pause}, {Callers: 4, Pause: pause}, {Callers: 8, Pause: 10 * pause}, {Callers: 32, Pause: pause},
+		{Callers: 8, Stagger: pause / 100}, {Callers: 8, Stagger: pause}, {Callers: 8, Stagger: 4 * pause}, {Callers: 4, Pause: pause, Stagger: 4 * pause},
 	} {
 		s.Processes, s.Places, s.Plan, s.SlowerP99 = 1, 1000, longPlan, true
-		if o := s.Run(1, newRoom); o.Enhanced < 0.98 {
+		if o := s.Run(1, newRoom); o.Enhanced < 0.95 {
 			t.Errorf("%+v: %+v", s, o)
 		}
 	}

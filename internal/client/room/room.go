@@ -157,10 +157,9 @@ func (r *Room) learn(p Place, lost float64) {
 
 // Hold reports whether a reply may wait for its plan. If so, Unhold is due, however the wait ends.
 func (r *Room) Hold(now mono.Time, h *Hold) bool {
-	if h.PastPeak {
-		return r.limit.hold(h)
+	if r.advance(now); h.PastPeak {
+		return r.limit.hold(r.at, h)
 	}
-	r.advance(now)
 	if r.behind += (1 - r.behind) / remembered; r.credit < 0 || r.spare(h.Place.crowd) < 0 {
 		r.learn(h.Place, 1)
 		return false
@@ -180,11 +179,10 @@ func byStartWith(holds []*Hold, h *Hold) []*Hold {
 
 // Unhold notes the end of a wait.
 func (r *Room) Unhold(now mono.Time, h *Hold) {
-	if h.PastPeak {
-		r.limit.unhold(h)
+	if r.advance(now); h.PastPeak {
+		r.limit.unhold(r.at, h)
 		return
 	}
-	r.advance(now)
 	if i := slices.Index(r.holds, h); i >= 0 {
 		r.holds = slices.Delete(r.holds, i, i+1)
 		r.count(h, -1, 0)

@@ -30,6 +30,8 @@ type Service struct {
 	// Callers, unless zero, send all the requests instead. Each waits for its reply, and then for about Pause.
 	Callers int
 	Pause   time.Duration
+	// Stagger is the time between one caller's start and the next's.
+	Stagger time.Duration
 	// SlowerP99 says that its endpoint is allowed one.
 	SlowerP99 bool
 	// Each of its Processes takes Places requests at once. More queue, or are refused if it Sheds.
@@ -90,8 +92,8 @@ func (s Service) Run(seed uint64, newRule func() Rule) Outcome {
 	for range s.Processes {
 		r.processes = append(r.processes, &process{Rule: newRule()})
 	}
-	for range s.Callers {
-		r.callAgain()
+	for i := range s.Callers {
+		r.after(time.Duration(i)*s.Stagger, r.callAgain)
 	}
 	for next := mono.Time(0); s.Callers == 0 && r.sent < requests; r.arrive() {
 		gaps := 1.0
@@ -108,7 +110,7 @@ func (s Service) Run(seed uint64, newRule func() Rule) Outcome {
 }
 
 func (r *run) callAgain() {
-	const trip = 200 * time.Microsecond
+	const trip = 5 * time.Microsecond
 	r.after(time.Duration((0.5+r.other.Float64())*float64(r.Pause+trip)), func() {
 		if r.sent < requests {
 			r.arrive()
