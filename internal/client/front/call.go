@@ -53,6 +53,7 @@ type call struct {
 	// header never changes, since the answer may be read while the request still arrives. trailer is set at the request's end.
 	header, trailer http.Header
 	fieldBytes      int // the most that the caller takes of a head or a trailer
+	space           labelSpace
 	bodyCopy
 	// size is that of baseline's answer, and sized is closed once that is whole.
 	size  answerSize
@@ -69,7 +70,7 @@ func (v *visitor) newCall(method, host, uri string) *call {
 	if r == nil {
 		return nil
 	}
-	return &call{route: r, start: time.Now(), method: method, host: cmp.Or(target.Host, host), url: target, fieldBytes: maxFieldBytes, sized: make(chan struct{})}
+	return &call{route: r, start: time.Now(), method: method, host: cmp.Or(target.Host, host), url: target, fieldBytes: maxFieldBytes, space: r.labelSpace(), sized: make(chan struct{})}
 }
 
 func (c *call) isGRPC() bool { return isGRPC(c.header.Get("Content-Type")) }
@@ -116,6 +117,9 @@ type verdict struct {
 	labels   []label
 	enhanced *answer       // nil for baseline's own answer
 	cutoff   time.Duration // zero if the call had none
+	space    labelSpace
+	// pastNginx is set if a plan's answer replaces one whose head was over nginx's limit.
+	pastNginx bool
 }
 
 // passed is the verdict on a call that is not given to Do.
@@ -173,5 +177,8 @@ func (v *visitor) race(ctx context.Context, c *call, baseline watch, resting boo
 	if resting && res.Reason == "no_plan" {
 		res.Reason = "crowded"
 	}
-	return verdict{labels: labelsOf(res), enhanced: res.Value, cutoff: res.Explanation.Cutoff}
+	labels := labelsOf(res)
+	c.route.noteLabels(labels)
+	pastNginx := res.Value != nil && c.baselineSize(context.Background()).head > maxHeadText
+	return verdict{labels: labels, enhanced: res.Value, cutoff: res.Explanation.Cutoff, space: c.space, pastNginx: pastNginx}
 }

@@ -176,7 +176,7 @@ func TestNoHeadIsTooLargeForNginxUnlessBaselinesOwnIs(t *testing.T) {
 		for _, c := range []struct {
 			baseline, plan int
 			want           string
-		}{{0, 3 << 10, "heavy:"}, {0, 5 << 10, "light:"}, {3960, 3960, "light:"}, {3800, 0, "light:"}, {4100, 3960, "heavy:"}, {6 << 10, 5 << 10, "heavy:"}} {
+		}{{0, 3 << 10, "heavy:"}, {0, 5 << 10, "light:"}, {3960, 3960, "light:"}, {3600, 3600, "heavy:"}, {3800, 0, "light:"}, {4100, 3960, "heavy:"}, {6 << 10, 5 << 10, "heavy:"}} {
 			_, addr := startFront(t, serveHTTP(t, func(w http.ResponseWriter, _ *http.Request) {
 				w.Header().Set("Why", strings.Repeat("a", c.baseline))
 				_, _ = io.WriteString(w, "light:")

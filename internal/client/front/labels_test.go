@@ -22,3 +22,24 @@ func TestTheLongestTokenTakesNoHeadPastNginxsLimit(t *testing.T) {
 		}
 	}
 }
+
+func TestAHeadHasItsTokenInBothArmsOrInNeither(t *testing.T) {
+	for _, c := range []struct{ name, token, keptUpTo int }{{5, 156, 3750}, {token.MaxName, token.MaxLen, 3150}} {
+		on, plan := new(route), strings.Repeat("p", c.name)
+		holdout := labelsOf(ebb.Result[*answer]{Label: ebb.Baseline, Reason: "holdout", Token: strings.Repeat("t", c.token-10)})
+		treated := labelsOf(ebb.Result[*answer]{Label: ebb.Baseline, Reason: "late", Plan: plan, Token: strings.Repeat("t", c.token)})
+		on.noteLabels(treated)
+		on.noteLabels(holdout)
+		for own := 3000; own < 4080; own++ {
+			hasToken := func(labels []label) bool {
+				head := http.Header{"Why": {strings.Repeat("a", own)}}
+				verdict{labels: labels, space: on.labelSpace()}.addLabels(head)
+				return head.Get(tokenHeader) != ""
+			}
+			replaced := !on.labelSpace().isTight(http.Header{"Why": {strings.Repeat("a", own)}}, maxFieldBytes)
+			if hasToken(holdout) != replaced || hasToken(treated) != replaced || own <= c.keptUpTo && !replaced {
+				t.Fatalf("for %+v and a header of %d bytes: tokens %v and %v, and it may be replaced: %v", c, own, hasToken(holdout), hasToken(treated), replaced)
+			}
+		}
+	}
+}

@@ -67,7 +67,7 @@ const (
 	// The front's own labels and framing need some of each.
 	labelBytes, labelFields = 1 << 10, 10
 	// nginx takes a head of one page, as HTTP/1 writes it. A plan's leaves room for the labels, and any for its first line and framing.
-	maxHeadText, labelText, framingText = 4 << 10, 512, 72
+	maxHeadText, framingText = 4 << 10, 72
 )
 
 // answer is a plan's whole answer.
@@ -80,12 +80,11 @@ type answer struct {
 // answerSize is the length of an answer's header in HTTP/1, and of its body.
 type answerSize struct {
 	head, body int
-	tight      bool // see tightness
+	tight      bool // see isTight
 }
 
 func (c *call) measure(head http.Header, body int) answerSize {
-	_, _, tight := tightness(head, c.fieldBytes)
-	return answerSize{sizeOf(head, textPerField), body, tight}
+	return answerSize{sizeOf(head, textPerField), body, c.space.isTight(head, c.fieldBytes)}
 }
 
 // noteWhole takes the size of baseline's answer, once that has ended.
@@ -107,7 +106,7 @@ func (c *call) baselineSize(ctx context.Context) answerSize {
 // headRoom is the longest head that the caller is known to take: nginx's page, or else baseline's with its labels.
 func (c *call) headRoom(ctx context.Context) int {
 	if head := c.baselineSize(ctx).head; head > maxHeadText {
-		return head + labelText + framingText
+		return head + c.space.added(textPerField)
 	}
 	return maxHeadText
 }
@@ -117,7 +116,7 @@ func (c *call) check(ctx context.Context, a *answer) error {
 	if c.opening(a.status, a.header.Get("Content-Type"), a.header.Get("Grpc-Status")) == failed || c.ending(a.trailer.Get("Grpc-Status")) == failed {
 		return fmt.Errorf("the answer is not one success: %d %s, %.64q: %.200q", a.status, http.StatusText(a.status), a.header.Get("Content-Type"), a.body)
 	}
-	if size, room := sizeOf(a.header, textPerField), maxHeadText-labelText-framingText; size > room && size+labelText+framingText > c.headRoom(ctx) {
+	if size, room := sizeOf(a.header, textPerField), maxHeadText-c.space.added(textPerField); size > room && size+c.space.added(textPerField) > c.headRoom(ctx) {
 		return fmt.Errorf("the answer's headers have %d bytes, and a proxy such as nginx has room for %d", size, room)
 	}
 	for _, header := range []http.Header{a.header, a.trailer} {

@@ -15,8 +15,8 @@ import (
 func TestRoutes(t *testing.T) {
 	got := must(ParseRoutes([]string{" /m/light:predict\tplan=a  pool=x path=/m/heavy:predict endpoint=home", "post /m/light%3Apredict Plan=b pool=y", "GET /q plan=a pool=x"}))
 	want := Routes{
-		{"POST", "/m/light:predict"}: {"home", []plan{{"a", "x", "/m/heavy:predict"}, {"b", "y", ""}}},
-		{"GET", "/q"}:                {"/q", []plan{{"a", "x", ""}}},
+		{"POST", "/m/light:predict"}: {endpoint: "home", plans: []plan{{"a", "x", "/m/heavy:predict"}, {"b", "y", ""}}},
+		{"GET", "/q"}:                {endpoint: "/q", plans: []plan{{"a", "x", ""}}},
 	}
 	if !reflect.DeepEqual(got, want) {
 		t.Errorf("the routes are %v", got)

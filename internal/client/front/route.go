@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"unicode/utf8"
 
 	"golang.org/x/net/http/httpguts"
@@ -23,6 +24,8 @@ type routeKey struct{ method, path string }
 type route struct {
 	endpoint string
 	plans    []plan
+	// longestLabels is the most bytes that the labels of its calls have taken.
+	longestLabels atomic.Int64
 }
 
 // plan is where a request goes for its enhanced answer.
