@@ -58,6 +58,8 @@ type Front struct {
 	// silentFor is how long an idle one that replies to no ping is given to call again, and awaited counts those.
 	silentFor time.Duration
 	awaited   atomic.Int64
+	// hushFor is the longest that a caller's answers wait for its GOAWAY.
+	hushFor   time.Duration
 	roundTrip func(caller net.Conn) time.Duration
 	backends  backends
 	pools     pools
@@ -75,7 +77,7 @@ func New(cfg Config) *Front {
 	f := &Front{Config: cfg, roundTrip: conduit.RoundTrip}
 	f.backends = backends{addr: cfg.Backend, connect: (*visitor).connectTo, idle: map[*visitor]*backendConn{}}
 	f.idlers = idlers{backends: &f.backends, limit: int(min(transport.OpenFiles()/4, mostOrphans))}
-	f.silentFor = keepAlive
+	f.silentFor, f.hushFor = keepAlive, longestHush
 	f.lull.Store(int64(longestLull))
 	f.ctx, f.cancel = context.WithCancel(context.Background())
 	f.draining, f.drain = context.WithCancel(context.Background())

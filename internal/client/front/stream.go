@@ -246,6 +246,7 @@ func (h *http2Pair) forget(s *stream) {
 	}
 	delete(h.starved, s)
 	h.inHand.Add(-1)
-	h.changed.Broadcast()
-	h.sendAway()
+	if h.changed.Broadcast(); !h.warnsAhead() {
+		h.sendAway()
+	}
 }
