@@ -46,7 +46,7 @@ func startFront(t testing.TB, backend string, client *ebb.Client, changes ...fun
 	routes := must(ParseRoutes([]string{"/predict plan=heavy pool=model path=/heavy", predict + " plan=heavy pool=model",
 		"/m/Echo plan=heavy pool=model", "/m/Watch plan=heavy pool=model"}))
 	f, l := New(Config{Backend: backend, Routes: routes, Client: client, Logger: slog.New(slog.DiscardHandler)}), listen()
-	f.silentFor = leaveWithin
+	f.silentFor, f.grantWithin = leaveWithin, time.Hour
 	for _, change := range changes {
 		change(f)
 	}

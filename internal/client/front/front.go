@@ -59,15 +59,17 @@ type Front struct {
 	silentFor time.Duration
 	awaited   atomic.Int64
 	// hushFor is the longest that a caller's answers wait for its GOAWAY.
-	hushFor   time.Duration
-	roundTrip func(caller net.Conn) time.Duration
-	backends  backends
-	pools     pools
-	idlers    idlers
-	visitors  sync.Map // those that have spoken, as keys
-	acceptor  lanewire.Acceptor
-	ctx       context.Context
-	cancel    context.CancelFunc
+	hushFor time.Duration
+	// grantWithin is how long a request waits for the answer to an upgrade ahead of it.
+	grantWithin time.Duration
+	roundTrip   func(caller net.Conn) time.Duration
+	backends    backends
+	pools       pools
+	idlers      idlers
+	visitors    sync.Map // those that have spoken, as keys
+	acceptor    lanewire.Acceptor
+	ctx         context.Context
+	cancel      context.CancelFunc
 
 	unreachable, untrusted, badHeader rate.Sometimes
 }
@@ -77,7 +79,7 @@ func New(cfg Config) *Front {
 	f := &Front{Config: cfg, roundTrip: conduit.RoundTrip}
 	f.backends = backends{addr: cfg.Backend, connect: (*visitor).connectTo, idle: map[*visitor]*backendConn{}}
 	f.idlers = idlers{backends: &f.backends, limit: int(min(transport.OpenFiles()/4, mostOrphans))}
-	f.silentFor, f.hushFor = keepAlive, longestHush
+	f.silentFor, f.hushFor, f.grantWithin = keepAlive, longestHush, slowGrant
 	f.lull.Store(int64(longestLull))
 	f.ctx, f.cancel = context.WithCancel(context.Background())
 	f.draining, f.drain = context.WithCancel(context.Background())

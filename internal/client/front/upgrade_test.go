@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/ebbtest"
-	"github.com/lanternfeed/ebb/internal/base/knownbug"
 )
 
 const askUpgrade = "GET /ws HTTP/1.1\r\nHost: a\r\nUpgrade: websocket\r\n\r\n"
@@ -43,13 +42,46 @@ func TestBytesAheadOfAnUpgradesAnswerWaitForNothing(t *testing.T) {
 	}
 }
 
-// This test is expected to fail: see journal/bugs/bug-request-ahead-of-an-upgrade-is-held.md.
-func TestARequestAheadOfAnUpgradesAnswerWaitsForNothing(t *testing.T) {
-	w := connect(t, ebbtest.Baseline(t), askUpgrade+plainGet)
-	w.expect(t, askUpgrade)
-	_ = w.server.SetReadDeadline(time.Now().Add(100 * time.Millisecond))
-	_, err := io.ReadFull(w.server, make([]byte, len(plainGet)))
-	knownbug.Shows(t, err != nil, "a backend that declined would run it with its Ebb headers")
+func hasty(f *Front) { f.grantWithin = time.Millisecond }
+
+func TestARequestAheadOfAnUpgradesAnswerReachesABackendThatWaitsForIt(t *testing.T) {
+	for _, ask := range []string{askUpgrade, "CONNECT a:1 HTTP/1.1\r\nHost: a:1\r\n\r\n"} {
+		const grant = "HTTP/1.1 101 OK\r\n\r\n"
+		w := connect(t, ebbtest.Baseline(t), ask+plainGet, hasty)
+		w.expect(t, ask+plainGet)
+		_, _ = io.WriteString(w.server, grant+lightAnswer)
+		w.server.Close()
+		if got, err := io.ReadAll(w.caller); string(got) != grant+lightAnswer {
+			t.Errorf("the caller got %q: %v", got, err)
+		}
+	}
+}
+
+func TestARequestThatWentAheadOfASlowRefusalIsAnsweredAndForgesNothing(t *testing.T) {
+	w := connect(t, ebbtest.Baseline(t), askUpgrade+plainGet, hasty)
+	w.expect(t, askUpgrade+plainGet)
+	for range 2 {
+		_, _ = io.WriteString(w.server, lightAnswer)
+		w.wantKept(t, "light")
+	}
+	w.send(strings.Replace(emptyPost, "Host", "Ebb-Extra: 1\r\nHost", 1))
+	if got, _ := io.ReadAll(w.server); len(got) > 0 {
+		t.Errorf("the backend got %q", got)
+	}
+}
+
+func TestNoPatienceLetsOneOfEbbsHeadersAheadOfAnUpgradesAnswer(t *testing.T) {
+	behind := strings.Replace(emptyPost, "Host", "Ebb-Extra: 1\r\nHost", 1)
+	for _, cut := range []int{0, strings.Index(behind, "Ebb"), strings.Index(behind, ": 1")} {
+		w := connect(t, ebbtest.Baseline(t), askUpgrade+behind[:cut], hasty)
+		w.expect(t, askUpgrade+behind[:cut])
+		w.send(behind[cut:])
+		time.Sleep(10 * time.Millisecond) // for bytes that must not come
+		_, _ = io.WriteString(w.server, lightAnswer)
+		if got, _ := io.ReadAll(w.server); len(got) > 0 {
+			t.Errorf("after %q the backend got %q", behind[:cut], got)
+		}
+	}
 }
 
 func TestADeclinedUpgradeEndsItsConnectionSoThatNoRequestGoesUnread(t *testing.T) {

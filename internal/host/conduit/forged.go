@@ -8,13 +8,14 @@ import (
 
 var errForged = errors.New("HTTP/1 that cannot be read holds what may be one of Ebb's headers")
 
-// ownLines finds lines that start like one of Ebb's headers, in a stream that comes in pieces. Its zero value is at the start of a line.
-type ownLines struct {
+// OwnLines finds lines that start like one of Ebb's headers, in a stream that comes in pieces. Its zero value is at the start of a line.
+type OwnLines struct {
 	// matched is how much of ownPrefix the line starts with, or -1 once it is no such header.
 	matched int
 }
 
-func (o *ownLines) find(piece []byte) bool {
+// Find reports whether such a line's name ends in this piece.
+func (o *OwnLines) Find(piece []byte) bool {
 	for _, b := range piece {
 		switch {
 		case b == '\r' || b == '\n':
@@ -34,13 +35,13 @@ func (o *ownLines) find(piece []byte) bool {
 // unreadRequests passes on bytes that cannot be read. In what began as HTTP/1, a line like one of Ebb's
 // headers can neither pass, since it may be one, nor be taken out, since it may be a body's. It breaks the connection off.
 func (c *calls) unreadRequests(t *tap) error {
-	var own ownLines
+	var own OwnLines
 	for {
 		if _, err := t.peek(1); err != nil {
 			return err
 		}
 		piece := t.buf[t.parsed:]
-		if c.http1.Load() && own.find(piece) {
+		if c.http1.Load() && own.Find(piece) {
 			return errForged
 		}
 		t.advance(len(piece))
