@@ -137,8 +137,10 @@ func (j *job) handle(ctx context.Context, call *pb.LaneCall) *pb.LaneReply {
 	return j.g.services.Serve(due{peer.NewContext(ctx, j.from), time.Now().Add(mono.Time(j.FinishBy).Sub(mono.Now()))}, call)
 }
 
-// Yield makes a job a lanewire.Yielder.
+// Yield and SharesCore make a job a lanewire.Yielder.
 func (*job) Yield(ctx context.Context) error { return Yield(ctx) }
+
+func (j *job) SharesCore() bool { return !j.g.host.Unsliced && j.g.shared.Load() }
 
 // stamp says in an answer which versions of which models made it. The gate's own pool is named even with no version,
 // since a stage that runs here through `or:` has another.

@@ -50,7 +50,7 @@ func (c *Outgoing) encode(secure bool) (err error) {
 	if md, err = opts.withCredentials(c.ctx, md, r.Method, secure); err != nil {
 		return err
 	}
-	plain, err := opts.codec.marshal(call.Payload, r.In)
+	plain, err := opts.codec.marshal(c.ctx, call.Payload, r.In)
 	if err != nil {
 		return err
 	}
@@ -92,7 +92,7 @@ func read(ctx context.Context, reply *pb.LaneReply, out any, opts options, o obs
 	}
 	plain, err := decompress(ctx, reply.Payload, reply.Compressor, opts.maxReceive)
 	if err == nil {
-		err = opts.codec.unmarshal(plain, out)
+		err = opts.codec.unmarshal(ctx, plain, out)
 	}
 	if err == nil {
 		o.received(out, plain, reply.Payload)

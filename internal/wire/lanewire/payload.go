@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"reflect"
 
@@ -13,6 +14,8 @@ import (
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternfeed/ebb/internal/wire/piecewise"
 )
 
 // codec encodes messages as grpc-go would. It has one of the two interfaces.
@@ -40,8 +43,11 @@ func (c codec) isPlain(v any) (proto.Message, bool) {
 }
 
 // marshal may use the memory of spare.
-func (c codec) marshal(spare []byte, v any) (b []byte, err error) {
-	if m, ok := c.isPlain(v); ok {
+func (c codec) marshal(ctx context.Context, spare []byte, v any) (b []byte, err error) {
+	m, plain := c.isPlain(v)
+	if yield := betweenPieces(ctx); plain && yield != nil {
+		b, err = piecewise.MarshalAppend(spare[:0], m, yield)
+	} else if plain {
 		b, err = proto.MarshalOptions{}.MarshalAppend(spare[:0], m)
 	} else if c.v1 != nil {
 		b, err = c.v1.Marshal(v)
@@ -53,13 +59,16 @@ func (c codec) marshal(spare []byte, v any) (b []byte, err error) {
 		parts.Free()
 	}
 	if err != nil {
-		return nil, status.Errorf(codes.Internal, "encoding %T: %v", v, err)
+		return nil, codingError(ctx, "encoding", v, err)
 	}
 	return b, nil
 }
 
-func (c codec) unmarshal(b []byte, v any) (err error) {
-	if m, ok := c.isPlain(v); ok {
+func (c codec) unmarshal(ctx context.Context, b []byte, v any) (err error) {
+	m, plain := c.isPlain(v)
+	if yield := betweenPieces(ctx); plain && yield != nil {
+		err = piecewise.Unmarshal(b, m, yield)
+	} else if plain {
 		err = proto.Unmarshal(b, m)
 	} else if c.v1 != nil {
 		err = c.v1.Unmarshal(b, v)
@@ -67,9 +76,17 @@ func (c codec) unmarshal(b []byte, v any) (err error) {
 		err = c.v2.Unmarshal(mem.BufferSlice{mem.SliceBuffer(b)}, v)
 	}
 	if err != nil {
-		return status.Errorf(codes.Internal, "decoding %T: %v", v, err)
+		return codingError(ctx, "decoding", v, err)
 	}
 	return nil
+}
+
+// codingError tells a message that is at fault from work that has ended between its pieces.
+func codingError(ctx context.Context, doing string, v any, err error) error {
+	if errors.Is(err, ctx.Err()) {
+		return status.FromContextError(err).Err()
+	}
+	return status.Errorf(codes.Internal, "%s %T: %v", doing, v, err)
 }
 
 // compress returns b as it is for a compressor of "".

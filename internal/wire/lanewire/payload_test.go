@@ -36,7 +36,7 @@ func TestAProgramsOwnCodecForProtobufIsUsed(t *testing.T) {
 	for _, name := range []string{"", "proto", "unknown"} {
 		for _, message := range []any{new(emptypb.Empty), "of another library"} {
 			c, _ := codecNamed(name)
-			if b, err := c.marshal(nil, message); string(b) != "own" {
+			if b, err := c.marshal(t.Context(), nil, message); string(b) != "own" {
 				t.Errorf("under the name %q, %T became %q (%v)", name, message, b, err)
 			}
 		}

@@ -135,14 +135,14 @@ func (s *Services) answer(ctx context.Context, call *pb.LaneCall, o observers) (
 	if known {
 		c, _ := codecNamed(call.Codec)
 		out, err = m.handler(m.impl, ctx, func(v any) error {
-			err := c.unmarshal(in, v)
+			err := c.unmarshal(ctx, in, v)
 			if err == nil {
 				o.received(v, in, call.Payload)
 			}
 			return err
 		}, s.interceptorOf(call.Method))
 		if err == nil {
-			plain, err = c.marshal(nil, out)
+			plain, err = c.marshal(ctx, nil, out)
 		}
 	} else {
 		o.received(in, in, call.Payload)

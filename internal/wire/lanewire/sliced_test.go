@@ -9,7 +9,6 @@ import (
 	"google.golang.org/protobuf/types/known/structpb"
 
 	"github.com/lanternfeed/ebb/internal/base/extra"
-	"github.com/lanternfeed/ebb/internal/base/knownbug"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -21,7 +20,8 @@ type yields struct {
 
 func (y *yields) Yield(context.Context) error { y.count++; return nil }
 
-// This test is expected to fail: see journal/bugs/bug-gates-own-codec-holds-baseline.md.
+func (*yields) SharesCore() bool { return true }
+
 func TestTheCodingOfALargeMessageYields(t *testing.T) {
 	const values = 20_000
 	list, _ := structpb.NewList(make([]any, values))
@@ -39,5 +39,7 @@ func TestTheCodingOfALargeMessageYields(t *testing.T) {
 	if len(reply.Payload) != len(payload) {
 		t.Fatal("the answer is not whole:", ErrorOf(reply))
 	}
-	knownbug.Shows(t, work.count < values/1000, "protobuf codes a message in one piece")
+	if work.count < values/1000 {
+		t.Errorf("it yielded %d times", work.count)
+	}
 }
