@@ -118,13 +118,13 @@ func TestAGateInACgroupFollowsItsRequestAndItsQuota(t *testing.T) {
 		{2, [4]string{"cpu.cfs_quota_us", "250000", "cpu.max", "250000"}},
 	} {
 		p.set(step.files[0], step.files[1], step.files[2], step.files[3])
-		p.await(step.files[0]+" "+step.files[1], func(cores int, _ float64) bool { return cores == step.cores })
+		p.await(step.files[0]+" "+step.files[1], func(cores int, _ float64) bool { return cores == min(step.cores, runtime.NumCPU()) })
 	}
 }
 
 func TestAGateThatWasGivenNoCPULeavesItToANeighborInAnotherCgroup(t *testing.T) {
 	core, _ := whereRunning()
-	p := startPod(t, "env", "-u", "GOMAXPROCS", "taskset", "-c", strconv.Itoa(core))
+	p := startPod(t, "env", "GOMAXPROCS=8", "taskset", "-c", strconv.Itoa(core))
 	startProcess(t, "taskset", "-c", strconv.Itoa(core), "sh", "-c", "while :; do :; done")
 	p.await("the gate to give way", func(_ int, cpu float64) bool { return cpu < 0.15 })
 }
@@ -142,7 +142,7 @@ func TestAGateThatWasGivenNoCPULeavesItToANeighborInAnotherSession(t *testing.T)
 	apart := func(args ...string) *bufio.Reader {
 		return startProcess(t, append([]string{"setsid", "taskset", "-c", strconv.Itoa(core)}, args...)...)
 	}
-	p := testPod{t: t, lines: apart("env", "-u", "GOMAXPROCS", podVariable+"=1", os.Args[0], "-test.run=^"+t.Name()+"$")}
+	p := testPod{t: t, lines: apart("env", "GOMAXPROCS=8", podVariable+"=1", os.Args[0], "-test.run=^"+t.Name()+"$")}
 	apart("sh", "-c", "while :; do :; done")
 	p.await("the gate to give way", func(_ int, cpu float64) bool { return cpu < 0.15 })
 }

@@ -42,7 +42,8 @@ type Config struct {
 	Relays    []string
 	Transport transport.Config
 
-	// Cores is how many cores the server has. The default is GOMAXPROCS, or a
+	// Cores is how many cores the server has. The default is GOMAXPROCS,
+	// up to the cores that the process may run on, or a
 	// container's CPU quota rounded down if that is less, or the request of a pod that has
 	// no quota. The default follows changes to those. By default a quota under
 	// 1.5 CPUs leaves no room for extra work beside baseline. With Slots it only prices

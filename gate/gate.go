@@ -106,7 +106,7 @@ func New(cfg Config) (*Gate, error) {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
 	procs, quota := runtime.GOMAXPROCS(0), ownCPUs()
 	g := &Gate{
-		cfg: cfg, host: cfg.host(rand.Uint64(), procs, quota), given: quota,
+		cfg: cfg, host: cfg.host(rand.Uint64(), usable(procs), quota), given: quota,
 		addr: cmp.Or(cfg.Advertise, listener.Addr().String()), meter: meter.NewGate(),
 		wake: wait.NewSignal(), closed: make(chan struct{}), timer: time.NewTimer(0), sleep: time.Sleep,
 		lanes: map[uint64]*dispatcher{}, jobs: map[sched.Key]*job{},

@@ -43,10 +43,7 @@ func TestCoresUnderAQuota(t *testing.T) {
 }
 
 func TestCoresFollowTheRuntimesLimitAndNotTheHost(t *testing.T) {
-	limit := 3
-	if runtime.NumCPU() == limit {
-		limit = 2
-	}
+	limit := min(3, max(runtime.NumCPU()-1, 1))
 	if owncpu.Quota(os.DirFS("/")) < float64(limit) {
 		t.Skip("this process's own quota is lower")
 	}
@@ -58,5 +55,17 @@ func TestCoresFollowTheRuntimesLimitAndNotTheHost(t *testing.T) {
 	defer g.Close()
 	if cores := g.Stats().Cores; cores != limit {
 		t.Errorf("the gate counts %d cores, with a limit of %d on a host of %d", cores, limit, runtime.NumCPU())
+	}
+}
+
+func TestAGateCountsNoMoreCoresThanItMayRunOn(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(runtime.NumCPU() + 3))
+	g, err := New(Config{Pool: "p", Logger: slog.New(slog.DiscardHandler)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer g.Close()
+	if cores := g.Stats().Cores; cores > runtime.NumCPU() {
+		t.Errorf("the gate counts %d cores of %d", cores, runtime.NumCPU())
 	}
 }

@@ -15,13 +15,18 @@ func ownCPUs() float64 {
 	return cpusGiven(os.DirFS("/"), os.Getenv("KUBERNETES_SERVICE_HOST") != "")
 }
 
+// usable is how many of so many Ps can run at once. GOMAXPROCS may be set above the cores that the process may run on.
+func usable(procs int) int { return min(procs, max(runtime.NumCPU(), countOwnCores())) }
+
 func (g *Gate) followQuota() {
 	tick := time.NewTicker(resizeEvery)
 	defer tick.Stop()
 	for {
 		select {
 		case <-tick.C:
-			g.resize(runtime.GOMAXPROCS(0), ownCPUs())
+			procs := runtime.GOMAXPROCS(0)
+			g.procs.Store(int64(procs))
+			g.resize(usable(procs), ownCPUs())
 		case <-g.closed:
 			return
 		}
@@ -31,7 +36,6 @@ func (g *Gate) followQuota() {
 // resize gives the scheduler the cores that the process has now.
 func (g *Gate) resize(procs int, cpus float64) {
 	host, was := g.cfg.host(0, procs, cpus), 0
-	g.procs.Store(int64(procs))
 	g.step(func(now mono.Time) {
 		was, g.given = g.sched.Cores(), cpus
 		g.sched.Resize(now, host.Cores, host.KeepFree)

@@ -24,9 +24,13 @@ func nap() {
 	_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&least)), 0, 0)
 }
 
-// ownCores tells the cores that the calling thread may run on.
-func ownCores() func(core int) bool {
+// ownSet has the cores that the calling thread may run on.
+func ownSet() *unix.CPUSet {
 	var set unix.CPUSet
 	_ = unix.SchedGetaffinity(0, &set) // If it fails, there are none.
-	return set.IsSet
+	return &set
 }
+
+func ownCores() func(core int) bool { return ownSet().IsSet }
+
+func countOwnCores() int { return ownSet().Count() }

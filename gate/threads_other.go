@@ -10,3 +10,5 @@ func whereRunning() (core, thread int) { return 0, 0 }
 func nap() {}
 
 func ownCores() func(core int) bool { return func(int) bool { return false } }
+
+func countOwnCores() int { return 0 }
