@@ -30,11 +30,11 @@ Leaving a larger share of the timeout moves the bound and costs harvest, and onl
 
 A process that ends must end its connections. HTTP/2 has two ways: a close, which fails every open call, and GOAWAY. At any GOAWAY, nghttp2 fails the calls that its
 application has made and that it has yet to write. The server has seen no byte of such a call, so no timing avoids it. The protocol's remedy is that the client repeats the call, which gRPC does and Node does not.
-[Node's own server loses as many](bugs/bug-drain-loses-node-http2-calls.md): 15 or 16 drains in 25, against the front's 16 and 18.
+The front [avoids the calls that answers set off](bugs/bug-drain-loses-node-http2-calls.md#warning-node-ahead-of-its-answers), which leaves those of timers.
 
 | Design | Why not |
 |---|---|
-| GOAWAY ahead of the last answer | Node then loses no back-to-back call, but [10 of 10 httpx callers lost one that had been run](bugs/bug-drain-fails-calm-http2-callers.md). Telling the libraries apart by their settings would mend that one pattern, and leave calls that are made by a timer. |
+| GOAWAY ahead of the last answer, for every caller | Node then loses no back-to-back call, but [10 of 10 httpx callers lost one that had been run](bugs/bug-drain-fails-calm-http2-callers.md). So the front tells the libraries apart by their settings. |
 | No GOAWAY | A caller that stays loses all its open calls at the end, and cannot know which were run. |
 | A stream limit of 0 first | Calls queue in the caller, and the GOAWAY then fails more of them. |
 | Pass the connection to the next process | A drained pod has no next process. |
@@ -46,6 +46,8 @@ A service that uses `ebb agent` has no such connection.
 Extra work stops and `/readyz` fails. Connected callers are asked to reconnect, with `Connection: close` or GOAWAY. The GOAWAY refuses no call, but some libraries, such as Node's and httpx, fail calls that they have in hand at any GOAWAY.
 So a caller that is not gRPC gets it right behind its last open call's answer, or when idle a second into the drain, provided that it has not had two calls at once for a second. After 10 s it need only have none open, and after 15 s it gets it anyway. A `--drain` under 20 s shortens those times in proportion. If such a caller is still there and idle 250 ms later, a second one names its last stream. An idle caller is pinged first. If it neither replies nor calls in 5 s, which the drain waits for, it gets both together. Old and new connections are still served until
 no request has been in hand for 3 s and every answer has been delivered, or for `--drain` at most.
+
+A caller whose settings state no frame size, such as Node, gets it ahead of an answer instead, with no wait for a lull after those 10 s.
 
 A caller that connects during the drain, as it may until its load balancer has seen `/readyz` fail, is asked in the same way after 20 s, or half of the time left if that is less. If requests stop sooner, such an HTTP/2 caller is asked then, and the front waits 3 s more. These times are fitted to `--drain`, so set it below the time after which the front is killed, which is 30 s by default in Kubernetes.
 

@@ -46,9 +46,10 @@ func TestNodeIsWarnedAheadOfItsAnswersOnceItHasStoppedCalling(t *testing.T) {
 	caller, server := drainNode(t, time.Hour, time.Hour)
 	caller.ask(server, 1, "/other")
 	rounds := caller.repliesUntilWarned(func(round int) {
-		if round == 1 {
+		switch round {
+		case 1:
 			server.headers(1, true, ":status", "200")
-		} else if round == 2 { // An earlier answer has set this call off.
+		case 2: // An earlier answer has set this call off.
 			caller.ask(server, 3, "/other")
 		}
 	})
