@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/encoding/protodelim"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternfeed/ebb/internal/base/knownbug"
 	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -47,7 +48,7 @@ func TestBackupsRestoreAlikeInEitherOrder(t *testing.T) {
 			}
 		}
 		to.requireEverywhere(late.want)
-		if !proto.Equal(learned(to.client.Estimates(ctx, false)), learned(from.client.Estimates(ctx, false))) {
+		if !proto.Equal(learned(to.client.Estimates(ctx, false)), asRestored(from.client.Estimates(ctx, false))) {
 			t.Error("the estimates are not the newer backup's")
 		}
 		to.send(entries) // Duplicates, now that it holds them.
@@ -86,7 +87,7 @@ func TestTheNewerOfTwoLedgersBackupsStandsHoweverTheyAreRestored(t *testing.T) {
 			both.Go(func() { to.restore(older) })
 			both.Wait()
 		}
-		if !proto.Equal(learned(to.client.Estimates(patient(t), false)), learned(next.client.Estimates(patient(t), false))) {
+		if !proto.Equal(learned(to.client.Estimates(patient(t), false)), asRestored(next.client.Estimates(patient(t), false))) {
 			t.Error("the estimates are not the newer backup's")
 		}
 	}
@@ -105,7 +106,7 @@ func TestTokensDatedInTheFutureDoNotMakeABackupTheNewer(t *testing.T) {
 		to := newCluster(t, 1)
 		to.restore(order[0])
 		to.restore(order[1])
-		if !proto.Equal(learned(to.client.Estimates(patient(t), false)), learned(next.client.Estimates(patient(t), false))) {
+		if !proto.Equal(learned(to.client.Estimates(patient(t), false)), asRestored(next.client.Estimates(patient(t), false))) {
 			t.Error("the estimates are not the newer backup's")
 		}
 	}
@@ -131,10 +132,7 @@ func TestAnUndatedBackupIsNoNewerThanItsFile(t *testing.T) {
 // This test is expected to fail. It shows a limit that docs/ledger.md states.
 func TestALateCopyOfAnUndatedBackupIsNoNewerThanItWas(t *testing.T) {
 	t.Parallel()
-	if !newerStands(t, time.Now()) {
-		t.Skip("expected to fail: it is the same as a backup that was made now, of right dates")
-	}
-	t.Error("the limit is gone: make this an ordinary test, and change the documents")
+	knownbug.Shows(t, !newerStands(t, time.Now()), "it is the same as a backup that was made now, of right dates")
 }
 
 // undated returns a backup as 48a21cb would have written it.
@@ -249,8 +247,5 @@ func TestWhatAnOlderReleasesUnfinishedPruneLeftIsNotRestored(t *testing.T) {
 			head.DoomedBefore = 0
 		}
 	})
-	if to.restore(older).Added > 0 {
-		t.Skip("expected to fail: those rows look like whole records that e6f8121 restored, which must stay in sight")
-	}
-	t.Error("the limit is gone: make this an ordinary test, and change the documents")
+	knownbug.Shows(t, to.restore(older).Added > 0, "those rows look like whole records that e6f8121 restored, which must stay in sight")
 }

@@ -26,9 +26,9 @@ type history []evidence
 //
 // Where a missing outcome is zero, a stretch stays open until it has had an outcome. Otherwise the
 // wait for a batch of them would read as a time in which the plan had no effect.
-func (h *history) at(now time.Duration, hasOutcome bool) *evidence {
+func (h *history) at(now time.Duration, hasOutcome bool, detail int) *evidence {
 	if n := len(*h); n == 0 || now >= (*h)[n-1].To && !(*h)[n-1].Awaiting {
-		h.age(now)
+		h.age(now, detail)
 		*h = append(*h, evidence{From: now, To: now + stretch, Awaiting: true})
 	}
 	e := &(*h)[len(*h)-1]
@@ -45,7 +45,8 @@ func (h history) usable(outcomes, hints extremes) history {
 	return slices.DeleteFunc(slices.Clone(h), func(e evidence) bool { return e.Awaiting || e.wild(outcomes, hints) })
 }
 
-func (h *history) age(now time.Duration) {
+// age leaves room for one more stretch.
+func (h *history) age(now time.Duration, detail int) {
 	kept := (*h)[:0]
 	for _, e := range *h {
 		switch last := len(kept) - 1; {
@@ -56,7 +57,9 @@ func (h *history) age(now time.Duration) {
 			kept = append(kept, e)
 		}
 	}
-	*h = kept
+	*h = makeRoom(kept, detail,
+		func(older, newer *evidence) float64 { return coarseness(newer.To-older.From, now-newer.To) },
+		func(older, newer *evidence) { *older = older.then(newer) })
 }
 
 // suffixes gives, for each i, the sum of h[i:].
@@ -77,6 +80,7 @@ type reading struct {
 	hintsHold float64
 	uneven    bool // In all of the history, or since that change.
 	helps     bool // By the records since that change alone.
+	stale     bool // Some of those came from a backup, and the others show no gain.
 }
 
 // read forgets by looking for changes. A steady cell keeps a week of evidence and a changed one
@@ -86,7 +90,7 @@ type reading struct {
 // evidence after it is predicted by a jump than by the evidence before it. If one is near certain,
 // the search starts again from there. The estimate is the mean of the remaining accounts, by their
 // odds. Nothing is discarded for good, so a false alarm lasts only while the data support it.
-func (h history) read(largestHint, kindred float64) reading {
+func (h history) read(largestHint, kindred float64, restored time.Duration) reading {
 	since := h.suffixes()
 	s := scales{since[0].meanSquaredHint(), largestHint, since[0].variance(), 0}
 	if s.hint == 0 {
@@ -120,6 +124,10 @@ func (h history) read(largestHint, kindred float64) reading {
 	}
 
 	r := reading{since: since[best], uneven: since[0].uneven() || since[best].uneven(), helps: since[best].helps(s.outcome)}
+	if restored > 0 && h[best].From <= restored {
+		later := slices.IndexFunc(h, func(e evidence) bool { return e.From > restored })
+		r.stale = later < 0 || !since[later].helps(s.outcome)
+	}
 	total := floats.LogSumExp(logOdds[first:])
 	for i := first; i < len(h); i++ {
 		end := ends[i]
