@@ -1,4 +1,4 @@
-# Under uWSGI, `wait_for_agent()` at import can hang a worker (open)
+# Under uWSGI, `wait_for_agent()` at import could hang a worker
 
 **Found by:** A tester, which is a model.
 
@@ -6,6 +6,6 @@
 
 **Cause:** By reading, since no stack was taken: the call starts threads in the master, and uWSGI forks while one has the interpreter. Only the client's constructor avoids that. `do` and `record` in the master start threads too.
 
-**Fix:** None yet, for lack of time.
+**Fix:** The one function that starts threads starts none before uWSGI's fork. There `wait_for_agent` connects by itself and hangs up, and `record` sends as an exit does. Mules and spoolers have the master's worker id, so the process id tells them apart.
 
-**Test:** `test_waiting_for_the_agent_leaves_no_thread_before_uwsgis_fork` is expected to fail. It shows the threads, and not the hang.
+**Tests:** `test_nothing_starts_a_thread_before_uwsgis_fork` and `test_a_mule_of_uwsgis_has_its_threads`. The first replaces one that waited for no agent and called nothing else.

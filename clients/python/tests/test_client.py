@@ -480,6 +480,43 @@ def test_a_read_on_a_plans_own_thread_gives_baseline_no_error_of_ebbs(agent, cli
     assert result.result().value == "features"
 
 
+@pytest.mark.parametrize("wraps", [False, True])
+def test_a_plan_whose_error_has_failed_a_baseline_is_not_started_again(agent, client, meanwhile, wraps):
+    shared, started = concurrent.futures.Future(), []
+
+    def plan():
+        started.append(1)
+        try:
+            a_read_on_a_thread()
+        except ebb.CallError as error:
+            shared.set_exception(error)
+
+    def baseline():
+        try:
+            shared.result()
+        except ebb.CallError as error:
+            if wraps:
+                raise LookupError from error
+            raise
+
+    agent.gives_turns = False
+    first = meanwhile(do, client, plan, baseline)
+    agent.start_plan()
+    agent.send(_wire.REPLY, agent.expect(_wire.WORK)[0], 8, "busy", b"")
+    assert first.exception()
+    agent.expect(_wire.RETURN)
+    assert "heavy is stopped" in unfinished_steps(agent, client, meanwhile, plan)[1] and started == [1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/bug-python-open-subscription.md")
+def test_a_read_that_hides_its_own_error_fails_its_plan(agent, client, meanwhile):
+    def plan():
+        with ebb.read("features"), contextlib.suppress(ConnectionError):
+            raise ConnectionError
+
+    assert unfinished_steps(agent, client, meanwhile, plan)[0] == 1
+
+
 def refuse_a_read(agent):
     agent.gives_turns = False
     request = agent.start_plan()
@@ -947,7 +984,6 @@ def test_a_draining_agent_sees_the_process_until_it_closes_though_its_loop_has_e
     assert agent.conn.recv(1) == b""
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/bug-timed-out-queued-job-served-in-part.md")
 def test_a_plan_that_gives_up_on_a_queued_job_is_unfinished(agent, client, meanwhile):
     def plan():
         with concurrent.futures.ThreadPoolExecutor(1) as jobs:
@@ -961,16 +997,26 @@ def test_a_plan_that_gives_up_on_a_queued_job_is_unfinished(agent, client, meanw
     assert unfinished_steps(agent, client, meanwhile, plan)[0] == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/bug-uwsgi-wait-for-agent-hangs-workers.md")
-def test_waiting_for_the_agent_leaves_no_thread_before_uwsgis_fork(agent, monkeypatch):
-    monkeypatch.setitem(sys.modules, "uwsgi", types.SimpleNamespace(worker_id=lambda: 0))
-    earlier = set(threading.enumerate())
-    with ebb.Client(agent.address) as client:
-        client.wait_for_agent(0)
-        assert set(threading.enumerate()) <= earlier
+def test_nothing_starts_a_thread_before_uwsgis_fork(agent, meanwhile, monkeypatch, spool):
+    monkeypatch.setitem(sys.modules, "uwsgi", types.SimpleNamespace(worker_id=lambda: 0, masterpid=os.getpid))
+    welcomed, earlier = meanwhile(agent.accept), set(threading.enumerate())
+    client = ebb.Client(agent.address)
+    assert client.wait_for_agent(PATIENCE)
+    welcomed.result()
+    agent.listener.close()
+    assert do(client, str).reason == "no_agent"
+    client.record("early", 1)
+    assert set(threading.enumerate()) <= earlier
+    assert ['"early"' in file.read_text() for file in spool.glob("*.outcomes")] == [True]
+    client.close(0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/bug-run-in-executor-served-in-part.md")
+def test_a_mule_of_uwsgis_has_its_threads(agent, monkeypatch):
+    monkeypatch.setitem(sys.modules, "uwsgi", types.SimpleNamespace(worker_id=lambda: 0, masterpid=os.getppid))
+    with ebb.Client(agent.address):
+        agent.accept()
+
+
 def test_a_plan_that_ignores_a_job_of_its_loops_executor_is_unfinished(agent, meanwhile):
     async def plan():
         loop = asyncio.get_running_loop()

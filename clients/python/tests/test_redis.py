@@ -366,10 +366,66 @@ def test_both_clients_may_start_from_one_list_of_nodes(compare, cluster, dynamic
     assert whole and in_plan != in_baseline
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug-async-cluster-pipeline-fails-every-plan.md")
 def test_a_plan_may_enter_an_asyncio_clusters_pipeline(compare, cluster):
     async def calls(store):
         async with store.pipeline() as batch:
             return await batch.get("x").execute()
 
     assert compare(lambda: redis.asyncio.RedisCluster(**cluster), calls) == ([None], [None], True)
+
+
+def test_a_plans_mget_nonatomic_leaves_baselines_client_alone(compare, cluster):
+    async def calls(store):
+        if ebb.time_left() is None:
+            return await store.aclose()  # as after a MOVED
+        return await store.mget_nonatomic("x", "y"), store._initialize
+
+    assert compare(lambda: redis.asyncio.RedisCluster(**cluster), calls) == (None, ([None, None], True), True)
+
+
+@pytest.mark.parametrize("library", [redis, redis.asyncio], ids=["threads", "asyncio"])
+@pytest.mark.parametrize("use", [lambda s: s.get_message(), lambda s: s.subscribe("more")])
+def test_an_open_subscription_fails_a_plan_that_uses_it(compare, options, library, use):
+    opened = []
+
+    async def calls(store):
+        if not opened:
+            opened.append(store.pubsub())
+            return await got(opened[0].subscribe("news"))
+        with contextlib.suppress(ebb.PlanError):
+            await got(use(opened[0]))
+            return "used"
+
+    assert compare(lambda: library.Redis(**options), calls)[1:] == (None, False)
+
+
+@pytest.mark.parametrize(("shielded", "pool"), [(True, "plans"), (False, "baseline")])
+def test_only_a_batcher_that_outlives_its_plan_moves_to_baselines_pool(
+    agent, meanwhile, options, monkeypatch, shielded, pool
+):
+    monkeypatch.setattr(ebb._read, "_LONG_LIVED", -2 * PATIENCE)
+    names = iter(["baseline", "plans"])
+    store = ebb.redis.store("features", lambda: redis.asyncio.Redis(client_name=next(names), **options))
+
+    async def main():
+        began, ended, used, tasks = asyncio.Event(), asyncio.Event(), asyncio.Future(), []
+
+        async def read_on():
+            began.set()
+            await ended.wait()
+            used.set_result([await store.client_getname() for _ in range(3)])
+
+        async def plan():
+            tasks.append(asyncio.create_task(read_on()))
+            if shielded:
+                await asyncio.shield(tasks[0])
+
+        async with ebb.aio.Client(agent.address) as client, store:
+            await client.wait_for_agent(PATIENCE)
+            await client.do(ebb.Request(), began.wait, {"heavy": plan})
+            ended.set()
+            return await used, client._keeper()._session.rations["heavy"]._left
+
+    meanwhile(lambda: (agent.accept(), agent.start_plan(max_wait=0.001)))
+    used, ration = asyncio.run(main())
+    assert set(used) in ({pool}, {pool.encode()}) and ration == 4, "it costs the plan's ration once"

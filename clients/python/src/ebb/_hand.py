@@ -37,7 +37,7 @@ class Hand:
         if self._is_borrowed() or not (answers := tuple(answers)):
             return
         on_own_loop = self._loop is not None and self._loop is asyncio._get_running_loop()
-        if on_own_loop or threading.get_ident() in self._threads or not _jobs.hold(lambda: self.take(answers)):
+        if on_own_loop or threading.get_ident() in self._threads or not _jobs.hold(self, answers):
             self.answers.update(answers)
 
     def _is_borrowed(self) -> bool:
@@ -65,18 +65,23 @@ class Hand:
         leaves = any(hand.shielded or hand._answers_by_another_way() for hand in self._with_makers())
         return leaves or self.baseline_waits() or self._is_borrowed()
 
+    def may_be_a_batcher(self) -> bool:
+        """Reports whether baseline may get the present work's results unseen. It awaits a shielded task."""
+        return self._is_borrowed() or any(not (hand.awaited or hand.shielded) for hand in self._with_makers())
+
     def is_background(self) -> bool:
         """Reports whether the plan has only started the present work, as it may a batcher, and never waited for it."""
         return any(hand.began_in_time and not hand.awaited for hand in self._with_makers())
 
 
 in_hand: ContextVar[Hand] = ContextVar("ebb_in_hand")
+in_library: ContextVar[bool] = ContextVar("ebb_in_library", default=False)  # inside the client that makes a step
 
 
 def waiter_behind(callback: object) -> str:
-    """Names the part of asyncio that a done-callback is from, such as "gather". It is empty for anyone else's."""
+    """Names the part of asyncio or anyio that a done-callback is from, such as "gather". For others' it is empty."""
     function = getattr(callback, "func", callback)
     if isinstance(getattr(function, "__self__", None), asyncio.Task):
         return "await"
-    is_asyncios = str(getattr(function, "__module__", "")).startswith("asyncio.")
+    is_asyncios = str(getattr(function, "__module__", "")).startswith(("asyncio.", _jobs.ANYIO))
     return str(getattr(function, "__qualname__", "")).partition(".")[0] if is_asyncios else ""

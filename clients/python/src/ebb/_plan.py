@@ -7,9 +7,9 @@ from contextvars import ContextVar
 from typing import Any, NamedTuple, TypeVar
 from urllib.parse import quote
 
-from . import _cpu, _wire
+from . import _cpu, _ration, _wire
 from ._greenlets import cpu_time
-from ._hand import Hand, in_hand
+from ._hand import Hand, in_hand, in_library
 from ._session import Session
 from ._types import CallError, PlanEnded, PlanError
 
@@ -25,12 +25,13 @@ class Run:
     """One attempt of a plan."""
 
     def __init__(self, session: Session, ident: int, deadline: float, plan: str) -> None:
-        self.ration = session.rations[plan]
+        self.ration = _ration.of(plan, session.rations)
         self.session, self.id, self.deadline = session, ident, deadline
         self.cutoff = deadline  # It stays when the plan is cancelled.
         self.error: BaseException | None = None
         self.exchanges: set[Exchange] = set()
         self.flushing = False
+        self.outlived = False  # whether work that it started has read long after its cutoff
         self.reads: set[int] = set()
         self.on_join: set[Callable[[], None]] = set()  # are called when baseline comes to await one of its tasks
         self.interrupt: Callable[[], object] = lambda: None
@@ -44,9 +45,11 @@ class Run:
 
     def check(self) -> None:
         if time.monotonic() >= self.deadline:
-            raise PlanEnded
+            raise self.ration.sign(PlanEnded())
 
     def blame(self, error: BaseException) -> None:
+        if isinstance(error, PlanError):
+            self.ration.sign(error)
         if self.error is None and self.deadline:  # Later errors follow from the plan's end.
             self.error = error
 
@@ -72,6 +75,7 @@ class Scope:
         self.http: set[int] = set()  # the steps that make HTTP calls
         self._unfinished: set[int] = set()
         self._answered: set[int] = set()
+        self._needed: dict[tuple[int, Hand], Callable[[], bool]] = {}
         self.hand = Hand()
         self._slice_ends = 0.0
 
@@ -85,6 +89,11 @@ class Scope:
         ident = self.run.session.next_id()
         self._unfinished.add(ident)
         return ident
+
+    def needs(self, work: object, has_run: Callable[[], bool]) -> None:
+        """Notes a task, job or thread that must have run to its end by the return, since it may have steps to make."""
+        if not in_library.get() and self.run.time_left():
+            self._needed[id(work), in_hand.get(self.hand)] = has_run
 
     @contextmanager
     def step(self, begun: int = 0, *, even_late: bool = False) -> Iterator[int]:
@@ -128,9 +137,14 @@ class Scope:
     def returned(self, error: BaseException | None) -> None:
         if error is not None:
             self.run.blame(error)
+        needed, self._needed = self._needed.copy(), {}
+        given_up = any(not hand.is_background() and not has_run() for (_, hand), has_run in needed.items())
         run, unfinished = self.run, len(self._unfinished)
         if left := len(self._answered - self.hand.answers):
             self.run.blame(PlanError("ebb: the plan returned without awaiting a task, job or thread that made a step"))
+        elif given_up and not unfinished:
+            self.run.blame(PlanError("ebb: the plan gave up on a task, job or thread, or left it running"))
+            left = 1
         run.session.returned(self.id, unfinished + left, run.error, late=not run.time_left(), http=len(self.http))
 
     @contextmanager
@@ -193,7 +207,7 @@ class Scope:
 
     def should_pause(self) -> bool:
         if not self.run.time_left() and not in_hand.get(self.hand).may_be_shared():
-            raise PlanEnded
+            raise self.run.ration.sign(PlanEnded())
         return time.monotonic() >= self._slice_ends
 
     @contextmanager

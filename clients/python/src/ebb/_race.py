@@ -7,7 +7,7 @@ import time
 from collections.abc import Callable, Mapping
 from typing import Generic, NamedTuple, TypeVar
 
-from . import _jobs, _tasks, _wire
+from . import _ration, _tasks, _waits, _wire
 from ._plan import Run, Scope, current
 from ._read import BaselineReads, baseline_reads
 from ._session import Session
@@ -114,7 +114,7 @@ class Race(Generic[T, P]):
             run.check()
             run.ration.admit()
             _tasks.watch()
-            _jobs.watch(current)
+            _waits.watch()
             self._context.run(self.launch, scope, self._plans[name], lambda value: self._values.update({run: value}))
         except (PlanError, LookupError, RuntimeError, MemoryError) as error:  # such as a limit on threads
             scope.returned(error)
@@ -122,12 +122,14 @@ class Race(Generic[T, P]):
     def __enter__(self) -> None:
         self._outer = baseline_reads.set(self._reads)
 
-    def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
+    def __exit__(self, kind: type[BaseException] | None, error: BaseException | None, *_: object) -> None:
         self._baseline_done = time.monotonic()
         if kind is not GeneratorExit:  # A coroutine that is collected has left its context.
             baseline_reads.reset(self._outer)
         if kind is not None:
             self._end(_wire.BASELINE_FAILED, 0)
+            if self._session:
+                _ration.stop_the_plan_behind(error)
 
     def time_left(self) -> float:
         """Returns how much longer the reply may wait for the agent."""

@@ -1,20 +1,55 @@
-"""Bounds the reads that a plan has made with no turn, which no store's limit counts."""
+"""Keeps a plan from starting while the work that it shares with baseline does harm."""
+
+import logging
 
 from ._types import PlanError
+from .outcomes._guest import log
 
 _AT_FIRST, _STARTS_FOR_ONE = 5.0, 100
+_SIGNED = "_ebb_ration"
+_STOPPED = (
+    "ebb: the plan {} is stopped, since a baseline failed with its error. "
+    "Run work that they share with contextvars.Context().run"
+)
 
 
 class Ration:
-    """Such a read cannot be refused, since baseline may share it. So the plan's later starts are."""
+    """A read that baseline may share cannot be refused its turn. So the plan's later starts are."""
 
-    def __init__(self) -> None:
-        self._left = _AT_FIRST
+    def __init__(self, plan: str) -> None:
+        self._left, self._plan = _AT_FIRST, plan
+        self._stopped = False
 
     def admit(self) -> None:
+        if self._stopped:
+            raise PlanError(_STOPPED.format(self._plan))
         self._left = min(self._left + 1 / _STARTS_FOR_ONE, _AT_FIRST)
         if self._left < 1:
             raise PlanError("ebb: the plan is resting, since too many of its shared reads were made with no turn")
 
     def spend(self) -> None:
         self._left = max(self._left - 1, 0)
+
+    def sign(self, error: PlanError) -> PlanError:
+        """Marks an error as one that Ebb has given to this plan."""
+        vars(error).setdefault(_SIGNED, self)
+        return error
+
+    def stop(self) -> None:
+        if not self._stopped:
+            self._stopped = True
+            log(logging.ERROR, "%s", _STOPPED.format(self._plan))
+
+
+def of(plan: str, rations: dict[str, Ration]) -> Ration:
+    return rations.get(plan) or rations.setdefault(plan, Ration(plan))
+
+
+def stop_the_plan_behind(error: BaseException | None) -> None:
+    """Takes a baseline's error. If a plan's caused it, they share work in a way that Ebb cannot see beforehand."""
+    seen = set()
+    while error is not None and id(error) not in seen:
+        seen.add(id(error))
+        if isinstance(error, PlanError) and (ration := vars(error).get(_SIGNED)):
+            ration.stop()
+        error = error.__cause__ or error.__context__

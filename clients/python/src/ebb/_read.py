@@ -80,8 +80,14 @@ class Read(contextlib.ExitStack):
             self.__exit__(PlanError, error, None)
             if not self._hand.baseline_waits():
                 self._scope.run.ration.spend()
-        if self._hand.baseline_waits() or time.monotonic() > self._scope.run.cutoff + _LONG_LIVED:
+        if self._hand.baseline_waits():
             self._leave_the_plan()
+        elif time.monotonic() > (run := self._scope.run).cutoff + _LONG_LIVED:
+            if not run.outlived:
+                run.outlived = True
+                run.ration.spend()
+            if self._hand.may_be_a_batcher():
+                self._leave_the_plan()
 
     def _leave_the_plan(self) -> None:
         """The read is then baseline's own, and uses its connections."""

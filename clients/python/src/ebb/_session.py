@@ -8,7 +8,7 @@ import socket
 import threading
 import time
 import weakref
-from collections import defaultdict, deque
+from collections import deque
 from collections.abc import Callable
 from typing import Protocol
 
@@ -47,7 +47,7 @@ class Session:
         self.next_id = _ids.__next__
         self.listeners: dict[int, Listener] = {}
         self.patience: dict[str, float] = {}  # by endpoint
-        self.rations: defaultdict[str, Ration] = defaultdict(Ration)  # by plan
+        self.rations: dict[str, Ration] = {}  # by plan
         self.spent: dict[int, int] = {}  # the CPU time that is yet to be reported, by plan
         self.unsent: deque[bytes | memoryview] = deque()
         self.on_full: Callable[[], object] = lambda: None

@@ -1,15 +1,16 @@
 """The asyncio tasks of a plan. Each is charged to the plan, and holds its steps' answers until its result is taken."""
 
 import asyncio
+import concurrent.futures
 import sys
 from collections.abc import Callable, Coroutine, Generator, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from contextvars import Context, copy_context
 from types import FrameType
 from typing import Any, TypeVar
 
 from . import _cpu, _jobs
-from ._hand import Hand, in_hand, waiter_behind
+from ._hand import Hand, in_hand, in_library, waiter_behind
 from ._plan import Run, current
 from ._types import PlanError
 
@@ -28,6 +29,7 @@ def watch() -> None:
         if isinstance(kind, type) and _watched.isdisjoint(kind.__mro__):
             _watched.add(kind)
             _make_plans_tasks(kind)
+            _make_plans_jobs(kind)
 
 
 def _make_plans_tasks(kind: Any) -> None:
@@ -40,6 +42,18 @@ def _make_plans_tasks(kind: Any) -> None:
         return earlier(self, coro, **options)
 
     kind.create_task = create_task
+
+
+def _make_plans_jobs(kind: Any) -> None:
+    """`run_in_executor` and `to_thread` get their futures from `wrap_future`, which is imported by name."""
+    earlier, wrap_future = kind.create_future, asyncio.wrap_future.__code__
+
+    def create_future(self: asyncio.AbstractEventLoop) -> object:
+        if (scope := current.get()) and (caller := sys._getframe(1)).f_code is wrap_future:
+            return _Job(caller.f_locals["future"], scope.run, self)
+        return earlier(self)
+
+    kind.create_future = create_future
 
 
 class _Turns(Coroutine[Any, Any, T]):
@@ -81,12 +95,12 @@ def _pass_on(answers: set[int], taker: FrameType) -> bool:
     if outer is not None:
         _put_into(outer, answers)
         return True
-    if not module.startswith("asyncio.") and not _cpu.in_turn() and asyncio._get_running_loop():
+    if not module.startswith(("asyncio.", _jobs.ANYIO)) and not _cpu.in_turn() and asyncio._get_running_loop():
         return False
     if (hand := in_hand.get(None)) is None:
         return True
     if module == "asyncio.futures" and (job := taker.f_locals.get("concurrent")):  # run_coroutine_threadsafe
-        _jobs.hold_in(job, lambda: hand.take(answers))
+        _jobs.hold_in(job, hand, tuple(answers))
     else:
         hand.take(answers)
     return True
@@ -136,6 +150,44 @@ class _Gathering(_AsyncioGathering):  # type: ignore[misc]
         return value
 
 
+def _note_wait(work: asyncio.Future[Any], waiter: str) -> None:
+    """An `await` ends only with the work, or by a cancellation. Other ways of waiting may leave it behind."""
+    if waiter not in ("", "await", "WorkerThread") and (scope := current.get()):
+        scope.needs(work, work.done)
+
+
+def _note_cancellation(run: Run) -> None:
+    """Whether the plan needed the work cannot be seen, so it fails. Timeouts come here too."""
+    run.blame(PlanError("ebb: the plan cancelled one of its tasks, or let it time out"))
+
+
+class _Job(asyncio.Future[T]):
+    """A loop's future for an executor's job, which holds its answers until this one's result is taken."""
+
+    def __init__(self, job: "concurrent.futures.Future[T]", run: Run, loop: asyncio.AbstractEventLoop) -> None:
+        super().__init__(loop=loop)
+        self._job, self._run, self._in_library = job, run, in_library.get()
+
+    def add_done_callback(self, callback: Callable[[Any], object], /, *, context: Context | None = None) -> None:
+        if (waiter := waiter_behind(callback)) != "_chain_future":
+            _note_wait(self, waiter)
+        super().add_done_callback(callback, context=copy_context() if context is None else context)
+
+    def __await__(self) -> Generator[Any, None, T]:
+        yield from super().__await__()
+        return self.result()
+
+    def result(self) -> T:
+        value = super().result()
+        _pass_on(_jobs.held_by(self._job), sys._getframe(1))
+        return value
+
+    def cancel(self, msg: object = None) -> bool:
+        if not self.done() and not self._in_library:
+            _note_cancellation(self._run)
+        return super().cancel(msg)
+
+
 class PlanTask(asyncio.Task[T]):
     """Its answers pass to the task that takes its result. In any other case they stay here, which fails the plan.
 
@@ -146,8 +198,7 @@ class PlanTask(asyncio.Task[T]):
     def __init__(self, code: Coroutine[Any, Any, T], run: Run, loop: asyncio.AbstractEventLoop, **options: Any) -> None:
         self._run, self._taken, self.hand = run, False, Hand(self, loop)
         self.hand.awaited = not loop.is_running()  # as by run_until_complete
-        maker = asyncio.current_task(loop)
-        self.in_library: bool = isinstance(maker, PlanTask) and maker.in_library
+        self.in_library = in_library.get()
         super().__init__(_Turns(code, run, self.hand), loop=loop, **options)
 
     def add_done_callback(self, callback: Callable[[Any], object], /, *, context: Context | None = None) -> None:
@@ -163,6 +214,7 @@ class PlanTask(asyncio.Task[T]):
             hand.shielded = True
         else:
             hand.awaited = True
+        _note_wait(self, waiter)
         super().add_done_callback(callback, context=copy_context() if context is None else context)
 
     def __await__(self) -> Generator[Any, None, T]:
@@ -177,26 +229,37 @@ class PlanTask(asyncio.Task[T]):
     def exception(self) -> BaseException | None:
         """A task group asks only this of its tasks."""
         error, asker = super().exception(), sys._getframe(1)
-        if error is None and asker.f_globals.get("__name__") == "asyncio.taskgroups":
+        if error is None and asker.f_globals.get("__name__") in ("asyncio.taskgroups", _jobs.ANYIO):
             self._taken |= _pass_on(self.hand.answers, asker)
         return error
 
     def cancel(self, msg: object = None) -> bool:
-        """Whether the plan needed the work cannot be seen, so it fails. Timeouts come here too."""
-        if not self._taken and not self.in_library:
-            self._run.blame(PlanError("ebb: the plan cancelled one of its tasks, or let it time out"))
+        if not self._taken and not self.in_library and not _has_connected(self.get_coro()):
+            _note_cancellation(self._run)
         return super().cancel(msg)
 
 
+def _has_connected(code: object) -> bool:
+    """Reports whether a coroutine is in anyio's `connect_tcp`, which cancels its caller's task on success."""
+    while frame := getattr(code, "cr_frame", None):
+        if frame.f_globals.get("__name__") == "anyio._core._sockets" and frame.f_locals.get("connected_stream"):
+            return True
+        code = getattr(code, "cr_await", None)
+    return False
+
+
 @contextmanager
-def in_library() -> Iterator[None]:
+def as_library() -> Iterator[None]:
     """Lets the client that makes a step cancel tasks, as in a race of two connections. The step must still succeed."""
-    task = asyncio.current_task()
-    if not isinstance(task, PlanTask) or task.in_library:
-        yield
-        return
-    task.in_library = True
+    task = asyncio.current_task() if asyncio._get_running_loop() else None
+    own = task if isinstance(task, PlanTask) and not task.in_library else None
+    outer = in_library.set(True)
     try:
+        if own:
+            own.in_library = True
         yield
     finally:
-        task.in_library = False
+        if own:
+            own.in_library = False
+        with suppress(ValueError):  # A coroutine that is collected has left its context.
+            in_library.reset(outer)

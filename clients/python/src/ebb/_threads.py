@@ -14,7 +14,7 @@ import weakref
 from collections.abc import Callable, Iterator, Mapping
 from typing import Any, Concatenate, ParamSpec, TypeVar
 
-from . import _cpu, _greenlets, _wire, _workers
+from . import _cpu, _greenlets, _tasks, _wire, _workers
 from ._channel import Channel, Method
 from ._plan import Exchange, Metadata, Part, Scope, current, scope_for
 from ._race import Race
@@ -40,8 +40,7 @@ class Client:
         outcomes = self._outcomes = AgentOutcomes("http://" + address.text)
         self._keepers = PerProcess(lambda: _Keeper(address, outcomes))
         self._closed = False
-        if not will_fork_unsafely():
-            self._keepers.get().start()
+        self._keepers.get().start()
 
     @property
     def _session(self) -> Session | None:
@@ -77,7 +76,10 @@ class Client:
 
     def wait_for_agent(self, timeout: float = 5.0) -> bool:
         """Returns whether the agent was reached in time. No request needs this."""
-        (keeper := self._keepers.get()).start()
+        keeper = self._keepers.get()
+        if will_fork_unsafely():
+            return keeper.probe(timeout)
+        keeper.start()
         return keeper.connected.wait(timeout)
 
     def close(self, timeout: float = 30.0) -> bool:
@@ -109,6 +111,18 @@ class _Keeper:
         if not self._running.locked():
             start("ebb-agent", self._keep_connected)  # If it cannot, the next request tries.
 
+    def probe(self, timeout: float) -> bool:
+        """Waits for the agent with no thread, and keeps no connection."""
+        give_up = time.monotonic() + timeout
+        while (left := give_up - time.monotonic()) > 0:
+            try:
+                self._connect(min(left, SILENCE)).close()
+            except OSError:
+                time.sleep(min(max(give_up - time.monotonic(), 0), REDIAL))
+            else:
+                return True
+        return False
+
     def close(self) -> None:
         self._closed = True
         if session := self.session:
@@ -122,7 +136,7 @@ class _Keeper:
         while not self._closed:
             next_try = time.monotonic() + REDIAL
             try:
-                session = self.session = self._connect()
+                session = self.session = self._connect(SILENCE)
             except OSError as error:
                 outage.note(error)
             else:
@@ -131,8 +145,8 @@ class _Keeper:
                 self._watch(session)
             time.sleep(max(next_try - time.monotonic(), 0))
 
-    def _connect(self) -> Session:
-        sock = socket.create_connection((self._address.host, self._address.port), SILENCE)
+    def _connect(self, timeout: float) -> Session:
+        sock = socket.create_connection((self._address.host, self._address.port), timeout)
         try:
             sock.sendall(_wire.GREETING)
             _wire.check_welcome(sock.recv(4096))
@@ -241,7 +255,7 @@ def stage(name: str) -> Channel[_Method]:
 
 def http(stage: str, send: Callable[Concatenate[str, P], T], path: str, /, *args: P.args, **options: P.kwargs) -> T:
     """Makes one HTTP call to a stage, as `send(url, *args, **options)`, which must read the whole answer."""
-    with scope_for("http").http_call(stage, path) as url:
+    with scope_for("http").http_call(stage, path) as url, _tasks.as_library():
         return send(url, *args, **options)
 
 
@@ -290,7 +304,8 @@ def read(store: str) -> Iterator[None]:
         elif turn:
             _await(scope, turn.exchange, signal)
         reading.begin()
-        yield
+        with _tasks.as_library():
+            yield
 
 
 def pause() -> None:

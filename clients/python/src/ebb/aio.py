@@ -229,9 +229,9 @@ class _Race(Race[T, Callable[[], Awaitable[T]]]):
     _unwanted: tuple[asyncio.Task[None], ...] = ()
     _baseline_runs = True
 
-    def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
+    def __exit__(self, kind: type[BaseException] | None, error: BaseException | None, *_: object) -> None:
         self._baseline_runs = False
-        super().__exit__(kind)
+        super().__exit__(kind, error)
         if kind is not GeneratorExit:  # Then the loop may have closed.
             for task in self._unwanted:
                 task.cancel()
@@ -315,7 +315,7 @@ def http(
     scope = scope_for("http")
 
     async def call() -> T:
-        with scope.http_call(stage, path) as url, _tasks.in_library():
+        with scope.http_call(stage, path) as url, _tasks.as_library():
             return await send(url, *args, **options)
 
     return scope.async_step(call)
@@ -358,7 +358,7 @@ async def read(store: str) -> AsyncIterator[None]:
             scope.run.session.flush()
             await signal.wait(turn.exchange.time_left())
         reading.begin()
-        with _tasks.in_library():
+        with _tasks.as_library():
             yield
 
 

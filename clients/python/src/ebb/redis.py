@@ -6,11 +6,18 @@ from typing import Protocol, TypeVar, cast
 
 from . import _redis_pools
 from ._plan import current
-from ._redis_reads import Method, as_async_read, as_read
+from ._redis_reads import Method, as_async_read, as_read, in_read
 
 __all__ = ["store"]
 
 R = TypeVar("R")
+
+# The methods that give an object with a connection of baseline's, and those of the object that use it.
+_OWN_CONNECTIONS = {
+    "pubsub": ("execute_command", "parse_response", "get_sharded_message"),
+    "monitor": ("next_command",),
+    "client": ("execute_command",),
+}
 
 
 def store(name: str, connect: Callable[[], R]) -> R:
@@ -56,11 +63,14 @@ def store(name: str, connect: Callable[[], R]) -> R:
 
         return module
 
-    methods = {"execute_command": counted(name, own("execute_command")), "pipeline": pipelines(own("pipeline"))}
+    for each in client, for_plans:
+        vars(each)["pipeline"] = pipelines(each.pipeline)  # type: ignore[attr-defined]
+    methods = {"execute_command": counted(name, own("execute_command")), "pipeline": own("pipeline")}
+    if is_async and hasattr(client, "nodes_manager"):
+        _count_discovery(name, cast(_Cluster, client), cast(_Cluster, for_plans))
+        methods["_execute_pipeline_by_slot"] = own("_execute_pipeline_by_slot")  # as for mget_nonatomic
     methods |= {method: modules(method) for method in ("json", "ts", "ft") if hasattr(client, method)}
-    for method in "pubsub", "monitor", "client":
-        if hasattr(client, method):
-            methods[method] = _outside_plans(f"Redis's {method}()", getattr(client, method))
+    methods |= {m: _for_baseline_alone(m, getattr(client, m)) for m in _OWN_CONNECTIONS if hasattr(client, m)}
     vars(client).update(methods)
     _close_together(client, for_plans, is_async)
     return client
@@ -83,6 +93,7 @@ class _Cluster(Protocol):
     pipeline: Method
     get_node: Method
     initialize: Method
+    _initialize: bool  # whether it has yet to find its nodes
     _parse_target_nodes: Method
 
 
@@ -120,6 +131,24 @@ def _use_own_nodes(cluster: _Cluster, is_async: bool) -> None:
         cluster.execute_command, cluster.pipeline = on_own_nodes(execute), pipeline
 
 
+def _count_discovery(store: str, client: _Cluster, for_plans: _Cluster) -> None:
+    """An asyncio client finds its nodes on first use, and closes all its connections if that is cut short.
+
+    So a plan does it only for the plans' client, and inside a read, which is never cancelled.
+    """
+    in_baseline, in_plan = client.initialize, for_plans.initialize
+    as_a_read = as_async_read(store, in_plan)
+
+    async def initialize_plans() -> object:
+        return await (as_a_read if for_plans._initialize and current.get() and not in_read.get() else in_plan)()
+
+    async def initialize() -> object:
+        await (initialize_plans if current.get() else in_baseline)()
+        return client
+
+    client.initialize, for_plans.initialize = initialize, initialize_plans
+
+
 def _close_together(client: object, for_plans: object, is_async: bool) -> None:
     closer = "aclose" if is_async else "close"
     closes = getattr(client, closer), getattr(for_plans, closer)
@@ -143,3 +172,17 @@ def _outside_plans(what: str, method: Method) -> Method:
         return method(*args, **options)
 
     return checked
+
+
+def _for_baseline_alone(name: str, make: Method) -> Method:
+    """Also refuses a plan an object that baseline has made, such as an open subscription."""
+    what = f"Redis's {name}()"
+
+    def guarded(*args: object, **options: object) -> object:
+        made = make(*args, **options)
+        for method in _OWN_CONNECTIONS[name]:
+            if hasattr(made, method):
+                setattr(made, method, _outside_plans(what, getattr(made, method)))
+        return made
+
+    return _outside_plans(what, guarded)

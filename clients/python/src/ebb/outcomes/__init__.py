@@ -35,8 +35,7 @@ class Outcomes:
             return sender
 
         self._sender = PerProcess(new_sender)
-        if not will_fork_unsafely():
-            self.send_saved()
+        self.send_saved()
 
     def record(self, token: str | None, outcome: float, name: str | None = None) -> None:
         """Never waits for the ledger. A reply that was not sampled has no token, and needs no record.
@@ -45,7 +44,7 @@ class Outcomes:
         """
         if token:
             (sender := self._sender.get()).record(_outcome.make(token, outcome, name))
-            if _ending is threading.current_thread():  # Nothing will run after this caller.
+            if _ending is threading.current_thread() or will_fork_unsafely():  # No other thread will send it.
                 sender.finish(self._AFTER_EXIT)
 
     def close(self, timeout: float = 30.0) -> bool:

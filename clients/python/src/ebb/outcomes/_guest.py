@@ -33,7 +33,9 @@ class PerProcess(Generic[T]):
 
 
 def start(name: str, code: Callable[[], object]) -> bool:
-    """Starts a background thread, unless threads have run out or Python is ending."""
+    """Starts a background thread, unless threads have run out, Python is ending, or a fork would hang on it."""
+    if will_fork_unsafely():
+        return False
     try:
         threading.Thread(target=contextvars.Context().run, args=(code,), name=name, daemon=True).start()
     except RuntimeError:
@@ -43,8 +45,10 @@ def start(name: str, code: Callable[[], object]) -> bool:
 
 def will_fork_unsafely() -> bool:
     """Reports whether this is uWSGI before its fork, whose workers hang if a thread has the interpreter just then."""
-    worker_id = getattr(sys.modules.get("uwsgi"), "worker_id", None)
-    return worker_id is not None and worker_id() == 0
+    uwsgi = sys.modules.get("uwsgi")
+    if uwsgi is None or not hasattr(uwsgi, "worker_id") or uwsgi.worker_id():
+        return False
+    return uwsgi.masterpid() in (0, os.getpid())  # A mule or a spooler is no worker either.
 
 
 _logger = logging.getLogger("ebb")

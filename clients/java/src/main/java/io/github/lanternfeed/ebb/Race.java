@@ -164,7 +164,7 @@ final class Race<T> implements Session.Listener {
 
   private void startPlan(long scope, String name) {
     Run started = mutex.get(() -> {
-      run = new Run(session, scope, start + cutoff);
+      run = new Run(session, scope, start + cutoff, session.stragglers(endpoint, name));
       if (over) {
         cancelPlan();
       }

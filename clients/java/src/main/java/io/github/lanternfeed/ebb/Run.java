@@ -17,14 +17,16 @@ final class Run {
   private final Session session;
   private final long id;
   private final long deadline;
+  private final Stragglers stragglers;
   private final AtomicReference<Throwable> error = new AtomicReference<>();
   private final Set<Session.Listener> exchanges = ConcurrentHashMap.newKeySet();
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
 
-  Run(Session session, long id, long deadline) {
+  Run(Session session, long id, long deadline, Stragglers stragglers) {
     this.session = session;
     this.id = id;
     this.deadline = deadline;
+    this.stragglers = stragglers;
     Future<?> cutoff = Background.after(deadline - System.nanoTime(), this::cancel); // The agent may be frozen.
     ended.thenRun(() -> cutoff.cancel(false));
   }
@@ -50,6 +52,10 @@ final class Run {
 
   long id() {
     return id;
+  }
+
+  Stragglers stragglers() {
+    return stragglers;
   }
 
   /** Returns the first error, or null. */

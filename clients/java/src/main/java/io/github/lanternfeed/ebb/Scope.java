@@ -43,6 +43,7 @@ public final class Scope {
   private final String shard;
   private final Set<Step<?>> unjoined = ConcurrentHashMap.newKeySet();
   private final AtomicInteger httpCalls = new AtomicInteger();
+  private volatile boolean seemedWhole; // when it returned
 
   Scope(Run run, long id, int part, int parts, String shard) {
     this.run = run;
@@ -199,6 +200,9 @@ public final class Scope {
     CompletableFuture<T> outcome = run.whileWanted();
     Step<T> step = new Step<>(outcome, unjoined);
     unjoined.add(step);
+    if (seemedWhole) {
+      run.stragglers().note();
+    }
     Background.attempt(() -> {
       run.check();
       return work.call();
@@ -223,12 +227,14 @@ public final class Scope {
     BiConsumer<T, Throwable> finish = (value, error) -> {
       keep.accept(value);
       run.blame(error);
+      seemedWhole = error == null && run.error() == null && unjoined.isEmpty() && run.nanosLeft() > 0;
       Frame frame = new Frame(Frame.RETURN, id).integer(unjoined.size()).error(run.error());
       run.session().send(frame.flag(run.nanosLeft() == 0).integer(httpCalls.get()));
       settle(ended, value, error);
     };
     Background.start(() -> Run.asPlan(() -> {
       run.check();
+      run.stragglers().check();
       return CompletableFuture.completedFuture(code.run(this));
     }).whenComplete(finish), noThread -> finish.accept(null, noThread));
     return ended;

@@ -10,6 +10,7 @@ import java.lang.management.ManagementFactory;
 import java.net.Proxy;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
@@ -39,6 +40,7 @@ final class Session {
   private final AtomicLong lastId = new AtomicLong();
   private final Map<Long, Listener> listeners = new ConcurrentHashMap<>();
   private final Map<String, Long> patience = new ConcurrentHashMap<>();
+  private final Map<List<String>, Stragglers> stragglers = new ConcurrentHashMap<>();
   private final BlockingQueue<Frame> unsent = new LinkedBlockingQueue<>();
   private final Thread writer = Background.thread("ebb-writer", this::write);
   private final AtomicLong unansweredSince = new AtomicLong();
@@ -54,6 +56,11 @@ final class Session {
 
   boolean isAlive() {
     return alive;
+  }
+
+  /** Two endpoints may run different code under one plan's name. */
+  Stragglers stragglers(String endpoint, String plan) {
+    return stragglers.computeIfAbsent(List.of(String.valueOf(endpoint), plan), key -> new Stragglers(plan));
   }
 
   long nextId() {

@@ -250,6 +250,28 @@ final class ClientTest {
     check(List.of(returned.integer(), returned.integer()), List.of(7L, 1L));
   }
 
+  /** Runs a plan that hands its scope to a job and returns, and gives whether the agent was told that it is whole. */
+  private boolean isWholeThoughItLeavesAJob(BlockingQueue<Scope> jobs) throws IOException {
+    begin(scope -> "" + jobs.add(scope));
+    startPlan(PATIENCE, Duration.ZERO);
+    Fields returned = expect(Frame.RETURN);
+    return List.of(returned.integer(), returned.integer(), returned.text()).equals(List.of(7L, 0L, ""));
+  }
+
+  void testAPlanWhoseJobHasBegunAStepAfterItsReturnIsNotServedAgain() throws Exception {
+    BlockingQueue<Scope> jobs = new LinkedBlockingQueue<>();
+    isWholeThoughItLeavesAJob(jobs);
+    jobs.take().call("model", "m", EMPTY);
+    check(isWholeThoughItLeavesAJob(jobs), false);
+  }
+
+  /** Is expected to fail: see journal/bugs/bug-java-plan-gives-up-on-its-own-job.md. */
+  void testAPlanThatGivesUpOnAQueuedJobIsNotServed() throws Exception {
+    if (!isWholeThoughItLeavesAJob(new LinkedBlockingQueue<>())) {
+      throw new AssertionError("the known bug is gone: make this an ordinary test, and delete its row in README.md");
+    }
+  }
+
   void testAPlanThatThrowsOrReturnsNullFails() throws Exception {
     for (Plan<String> plan : List.<Plan<String>>of(scope -> List.<String>of().get(0), scope -> null)) {
       begin(plan);

@@ -1,0 +1,211 @@
+"""Plans that give up on work before it has made a step, and plans that look like them and are whole."""
+
+import asyncio
+import concurrent.futures
+import contextlib
+import contextvars
+import queue
+import socket
+import threading
+
+import anyio
+import httpx
+import pytest
+from conftest import PATIENCE
+from test_client import a_step, a_step_on_a_thread, run_under_asyncio, start_thread, unfinished_steps
+
+import ebb
+
+GAVE_UP = 1, "ebb._types.PlanError: ebb: the plan gave up on a task, job or thread, or left it running"
+TIMEOUTS = concurrent.futures.TimeoutError, asyncio.TimeoutError, queue.Empty
+
+
+@pytest.fixture
+def after_the_test():
+    over = threading.Event()
+    yield over
+    over.set()
+
+
+@pytest.fixture
+def busy_pool():
+    with concurrent.futures.ThreadPoolExecutor(1) as pool:
+        pool.submit((over := threading.Event()).wait)
+        yield pool
+        over.set()
+
+
+def in_a_wrapper(code):
+    """Hides that the work has the plan's context."""
+    context = contextvars.copy_context()
+    return lambda: context.run(code)
+
+
+@pytest.mark.parametrize(
+    "give_up",
+    [
+        lambda job: job.result(0),
+        lambda job: job.cancel(),
+        lambda job: concurrent.futures.wait([job], 0),
+        lambda job: list(concurrent.futures.as_completed([job], 0)),
+    ],
+)
+def test_a_plan_that_stops_waiting_for_a_queued_job_is_unfinished(agent, client, meanwhile, busy_pool, give_up):
+    def plan():
+        with contextlib.suppress(*TIMEOUTS):
+            give_up(busy_pool.submit(in_a_wrapper(a_step_on_a_thread)))
+
+    assert unfinished_steps(agent, client, meanwhile, plan) == GAVE_UP
+
+
+def test_a_plan_that_only_polls_a_queued_job_is_unfinished(agent, client, meanwhile, busy_pool):
+    def plan():
+        busy_pool.submit(contextvars.copy_context().run, a_step_on_a_thread).done()
+
+    assert unfinished_steps(agent, client, meanwhile, plan) == GAVE_UP
+
+
+@pytest.mark.parametrize("joins", [False, True])
+def test_a_plan_that_leaves_a_thread_before_its_step_is_unfinished(agent, client, meanwhile, after_the_test, joins):
+    def plan():
+        if joins:
+            (thread := threading.Thread(target=in_a_wrapper(after_the_test.wait))).start()
+            thread.join(0)
+        else:
+            start_thread(after_the_test.wait)
+
+    assert unfinished_steps(agent, client, meanwhile, plan) == GAVE_UP
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/bug-timed-out-queued-job-served-in-part.md")
+def test_a_plan_that_gives_up_on_hidden_work_through_a_queue_is_unfinished(agent, client, meanwhile, busy_pool):
+    def plan():
+        results = queue.SimpleQueue()
+        busy_pool.submit(in_a_wrapper(lambda: results.put(a_step_on_a_thread())))
+        with contextlib.suppress(queue.Empty):
+            results.get(timeout=0)
+
+    assert unfinished_steps(agent, client, meanwhile, plan)[0] == 1
+
+
+def test_a_plan_may_poll_a_job_and_leave_one_that_lacks_its_context(agent, client, meanwhile, busy_pool):
+    def plan():
+        busy_pool.submit(print, "a metric")
+        may_go = threading.Event()
+        job = meanwhile(contextvars.copy_context().run, lambda: may_go.wait() and a_step_on_a_thread())
+        with contextlib.suppress(*TIMEOUTS):
+            job.result(0)
+        may_go.set()
+        return job.result(PATIENCE)
+
+    assert unfinished_steps(agent, client, meanwhile, plan) == (0, "")
+
+
+def judged_under_asyncio(agent, meanwhile, plan):
+    returned = run_under_asyncio(agent, meanwhile, plan)
+    return returned.integer(), returned.text()
+
+
+async def queued_step():
+    async with asyncio.Semaphore(0):
+        await a_step()
+
+
+@pytest.mark.parametrize(
+    "start",
+    [
+        lambda _: asyncio.create_task(queued_step()),
+        lambda _: asyncio.gather(queued_step()),
+        lambda _: asyncio.shield(queued_step()),
+        lambda pool: asyncio.get_running_loop().run_in_executor(pool, in_a_wrapper(a_step_on_a_thread)),
+    ],
+)
+def test_an_asyncio_plan_that_stops_waiting_for_queued_work_is_unfinished(agent, meanwhile, busy_pool, start):
+    async def plan():
+        await asyncio.wait([started := start(busy_pool)], timeout=0)
+        started.add_done_callback(lambda done: done.cancelled() or done.exception())
+
+    assert judged_under_asyncio(agent, meanwhile, plan) == GAVE_UP
+
+
+def test_an_asyncio_plan_may_leave_a_task_that_it_never_waited_for(agent, meanwhile):
+    async def plan():
+        background.append(asyncio.create_task(asyncio.wait([asyncio.create_task(asyncio.sleep(PATIENCE))])))
+        await asyncio.sleep(0)
+
+    background = []
+    assert judged_under_asyncio(agent, meanwhile, plan) == (0, "")
+
+
+async def once_done(job):
+    await asyncio.wait([job])
+    return await job
+
+
+@pytest.mark.parametrize("wrapped", [False, True])
+@pytest.mark.parametrize(
+    ("take", "unfinished"),
+    [
+        (lambda job: job, 0),
+        (once_done, 0),
+        (asyncio.gather, 0),
+        (asyncio.shield, 0),
+        (lambda job: asyncio.wait_for(job, PATIENCE), 0),
+        (lambda job: next(asyncio.as_completed([job])), 0),
+        (lambda job: asyncio.wait([job]), 1),
+        (lambda job: asyncio.wait([asyncio.gather(job)]), 1),
+    ],
+)
+def test_a_step_in_a_loops_job_counts_only_if_its_future_is_taken(agent, meanwhile, wrapped, take, unfinished):
+    def plan():
+        job = contextvars.copy_context().run, a_step_on_a_thread
+        loop = asyncio.get_running_loop()
+        return take(asyncio.wrap_future(meanwhile(*job)) if wrapped else loop.run_in_executor(None, *job))
+
+    assert judged_under_asyncio(agent, meanwhile, plan)[0] == unfinished
+
+
+@pytest.fixture
+def web(meanwhile):
+    def answer_once():
+        with server.accept()[0] as connection:
+            connection.recv(4096)
+            connection.sendall(b"HTTP/1.1 204 No Content\r\n\r\n")
+
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        server.settimeout(PATIENCE)
+        meanwhile(answer_once)
+        yield f"http://localhost:{server.getsockname()[1]}"
+
+
+@pytest.mark.parametrize("step", ["none", "of threads", "of asyncio"])
+def test_a_plan_that_uses_httpx_on_its_own_loop_is_whole(agent, client, meanwhile, web, step, monkeypatch):
+    monkeypatch.setitem(anyio.connect_tcp.__kwdefaults__, "happy_eyeballs_delay", PATIENCE)
+
+    async def get(_=None):
+        async with httpx.AsyncClient(trust_env=False, timeout=PATIENCE) as session:
+            return (await session.get(web)).raise_for_status()
+
+    async def as_a_step():
+        return await ebb.aio.http("web", get, "/")
+
+    plans = {
+        "none": lambda: asyncio.run(get()),
+        "of threads": lambda: ebb.http("web", lambda _: asyncio.run(get()), "/"),
+        "of asyncio": lambda: asyncio.run(as_a_step()),
+    }
+    assert unfinished_steps(agent, client, meanwhile, plans[step]) == (0, "")
+
+
+@pytest.mark.parametrize("gives_up", [False, True])
+def test_a_task_group_of_anyios_takes_its_answers_unless_it_is_cancelled(agent, client, meanwhile, gives_up):
+    async def main():
+        async with anyio.create_task_group() as group:
+            group.start_soon(a_step)
+            group.start_soon(anyio.to_thread.run_sync, a_step_on_a_thread)
+            if gives_up:
+                group.start_soon(queued_step)
+                group.cancel_scope.cancel()
+
+    unfinished, error = unfinished_steps(agent, client, meanwhile, lambda: anyio.run(main))
+    assert "cancelled one of its tasks" in error if gives_up else (unfinished, error) == (0, "")

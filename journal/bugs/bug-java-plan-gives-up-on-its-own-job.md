@@ -1,0 +1,13 @@
+# A Java plan that gives up on its own job is served in part (partly open)
+
+**Found by:** A model, which looked for [Python's bug](bug-timed-out-queued-job-served-in-part.md) in Java.
+
+**How it showed:** In a test, a plan handed its scope to a job and returned before that had begun a step. It was reported as whole, every time.
+
+**Cause:** Ebb sees a plan's steps, and not the executors that it uses.
+
+**Fix:** [Go's](bug-late-call-served-again.md): a step that begins after a return that seemed whole is logged with its stack, and the plan is no longer run for that endpoint, until the client next connects.
+
+**Left:** The replies before that step, a job that is cancelled and never calls, and one whose step ends between the plan's timeout and its return. Java's library cannot be wrapped as Python's is. Refusing all steps on other threads would end the plans that wait for them, and would still serve the first reply whose job never ran.
+
+**Tests:** `testAPlanWhoseJobHasBegunAStepAfterItsReturnIsNotServedAgain`. `testAPlanThatGivesUpOnAQueuedJobIsNotServed` is expected to fail.
