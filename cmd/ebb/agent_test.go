@@ -29,8 +29,10 @@ func TestAPythonPlanLeavesBaselineItsInterpreter(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if ratio := must(strconv.ParseFloat(strings.TrimSpace(string(printed)), 64)); ratio > 1.1 {
-		t.Errorf("p99 is %.2f times that with no plan", ratio)
+	ratio := must(strconv.ParseFloat(strings.TrimSpace(string(printed)), 64))
+	t.Logf("p99 is %.3f times that with no plan", ratio)
+	if ratio > 1.1 {
+		t.Fail()
 	}
 }
 

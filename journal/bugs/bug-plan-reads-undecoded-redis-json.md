@@ -10,4 +10,4 @@
 
 **Rejected, by reasoning:** One client whose pool chooses by the caller. A cluster's client drops its connections after an error, so a plan's error would drop baseline's.
 
-**Tests:** `test_a_plan_gets_what_baseline_gets` (seeded), `test_a_modules_pipeline_is_a_read_on_the_plans_connection`, `test_a_plan_cannot_send_baselines_pipeline`.
+**Tests:** `test_a_plan_sends_and_gets_what_baseline_does` (seeded), `test_a_modules_pipeline_is_a_read_on_the_plans_connection`, `test_a_plan_cannot_send_baselines_pipeline`.

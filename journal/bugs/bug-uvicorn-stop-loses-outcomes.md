@@ -8,4 +8,4 @@
 
 **Fix:** [The spool](../outcomes-in-a-spool.md) has each outcome from when it is recorded.
 
-**Tests:** `test_a_worker_has_its_own_session_and_a_graceful_stop_keeps_its_outcomes`, and `TestEveryClientConformsHoweverItEnds` in cmd/ebb.
+**Tests:** `test_a_worker_serves_a_plan_in_its_own_session_and_a_stop_keeps_its_outcomes`, and `TestEveryClientConformsHoweverItEnds` in cmd/ebb.

@@ -8,4 +8,4 @@
 
 **Fix:** All state is kept by process id. No thread starts in uWSGI before its fork, since a worker would inherit a held interpreter.
 
-**Tests:** `test_a_worker_has_its_own_session_and_a_graceful_stop_keeps_its_outcomes`.
+**Tests:** `test_a_worker_serves_a_plan_in_its_own_session_and_a_stop_keeps_its_outcomes`.

@@ -1,7 +1,7 @@
 """Prints the p99 of requests that offer a plan, over that of requests that do not, where both only compute.
 
-It counts the thread's CPU time, and takes each request's median of three tries, since a VM's pauses count as CPU time.
-cmd/ebb/agent_test.go runs it.
+It counts the thread's CPU time. A VM's pauses count as that too, so it leaves out what a busy loop runs past its end.
+No code of Ebb's runs in such a loop. cmd/ebb/agent_test.go runs it.
 """
 
 import asyncio
@@ -10,12 +10,15 @@ import time
 
 import ebb
 
+overruns = []  # in seconds
+
 
 async def compute(slices, seconds):
     for _ in range(slices):
         until = time.thread_time() + seconds
-        while time.thread_time() < until:
+        while (now := time.thread_time()) < until:
             pass
+        overruns.append(now - until)
         await asyncio.sleep(0)
 
 
@@ -28,18 +31,18 @@ async def main():
             await compute(10, 0.0003)
 
     async def serve(n, plans):
+        overruns.clear()
         before = time.thread_time()
         await client.do(ebb.Request(user=n), lambda: compute(8 + n % 13, 0.0005), plans)
-        took = time.thread_time() - before
+        took = time.thread_time() - before - sum(overruns)
         await asyncio.sleep(0.01)
         return took
 
     n = 0
     while not began.is_set():
         await serve(n := n + 1, {"heavy": heavy})
-    tries = [[await serve(n, plans) for n in range(130) for plans in ({"heavy": heavy}, {})] for _ in range(3)]
-    times = [statistics.median(request) for request in zip(*tries, strict=True)]
-    on, off = (statistics.quantiles(times[side::2], n=100)[98] for side in (0, 1))
+    pairs = [(await serve(n, {"heavy": heavy}), await serve(n, {})) for n in range(390)]
+    on, off = (statistics.quantiles(times, n=100)[98] for times in zip(*pairs, strict=True))
     print(on / off)
 
 

@@ -253,22 +253,45 @@ def compare(agent, meanwhile):
     return run
 
 
+@contextlib.contextmanager
+def heard_by_the_server(connect):
+    """Gives a list of the commands on keys, which is filled at the end."""
+    settings, heard = connect.keywords | {"max_connections": 2}, []
+    with redis.Redis(**settings) as watcher, watcher.monitor() as monitor:
+        yield heard
+        watcher.echo("the end")
+        while (command := monitor.next_command()["command"]) != "ECHO the end":
+            if "{k}" in command or command in ("MULTI", "EXEC"):
+                heard.append(command)
+
+
 @pytest.mark.parametrize("seed", range(3))
-def test_a_plan_gets_what_baseline_gets(compare, connect, seed):
+def test_a_plan_sends_and_gets_what_baseline_does(compare, connect, seed):
+    piped = [
+        ("get", "{k}"),
+        ("get", "{k}missing"),
+        ("strlen", "{k}"),
+        ("hmget", "{k}hash", ["field", "n\u00f6ne"]),
+        ("zrange", "{k}ranks", 0, -1, False, True),
+    ]
+    alone = [("mget", "{k}", "{k}missing"), ("hgetall", "{k}hash"), ("eval", "return {ARGV[1], 7}", 1, "{k}", 0.5)]
+
     async def calls(store):
         choose, answers = random.Random(seed).choice, []
         store.set_response_callback("STRLEN", lambda length, **_: f"{length} bytes")
-        await got(store.set("{k}", b"\x00\xffvalue"))
-        await got(store.hset("{k}hash", "field", 1))
-        commands = [("get", "{k}"), ("get", "{k}missing"), ("strlen", "{k}"), ("hkeys", "{k}hash")]
-        for _ in range(30):
-            command = operator.methodcaller(*choose(commands))
-            batch = command(command(store.pipeline(transaction=choose([True, False]))))
-            answers += [await got(command(store)), await got(batch.execute())]
-        return answers
+        with heard_by_the_server(connect) as heard:
+            await got(store.set("{k}", b"\x00\xffvalue"))
+            await got(store.hset("{k}hash", "field", 1))
+            await got(store.zadd("{k}ranks", {"a": 1.5, "b": -2}))
+            for _ in range(40):
+                one, first, second = (operator.methodcaller(*choose(each)) for each in (alone + piped, piped, piped))
+                batch = second(first(store.pipeline(transaction=choose([True, False]))))
+                answers += [await got(one(store)), await got(batch.execute())]
+        return heard, answers
 
     in_baseline, in_plan, whole = compare(connect, calls)
-    assert whole and in_plan == in_baseline and "7 bytes" in in_plan
+    assert whole and in_plan == in_baseline
+    assert len(in_plan[0]) > 120 and "7 bytes" in in_plan[1]
 
 
 def test_an_error_that_a_pipeline_returns_fails_the_plan(compare, connect):

@@ -12,47 +12,84 @@ from conftest import PATIENCE, PATIENT
 from ebb import _wire
 
 SERVICE = """
-import os, ebb
+import asyncio, os, threading, ebb
 client = (ebb.aio if os.environ["SERVER"] == "uvicorn" else ebb).Client()
+request = ebb.Request(endpoint="home")
+if os.environ["SERVER"] != "uvicorn":
+    client.wait_for_agent(0)
 
 def app(environ, start_response):
-    client.wait_for_agent(20)
-    client.do(ebb.Request(endpoint="home"), str, {})
-    client.record("last", 1)
-    start_response("200 OK", [])
-    return [b"own" if client._session.process == os.getpid() else b"inherited"]
+    if environ["PATH_INFO"] == "/alone":
+        reply = client.do(request, lambda: b"base", {"heavy": bytes}).value
+    else:
+        client.wait_for_agent(20)
+        assert client._session.process == os.getpid()
+        plan = lambda: (began.set(), ebb.stage("model").unary_unary("/m")(b""))[1]
+        began = threading.Event()
+        reply = client.do(request, lambda: began.wait(20), {"heavy": plan}).value
+        client.record("last", 1)
+    start_response("200 OK", [("Content-Length", str(len(reply)))])
+    return [reply]
 
 async def asgi(scope, receive, send):
-    await client.wait_for_agent(20)
-    await client.do(ebb.Request(endpoint="home"), receive, {})
-    client.record("last", 1)
+    if scope["path"] == "/alone":
+        reply = (await client.do(request, lambda: asyncio.sleep(0, b"base"), {"heavy": receive})).value
+    else:
+        await client.wait_for_agent(20)
+        plan = lambda: (began.set(), ebb.aio.stage("model").unary_unary("/m")(b""))[1]
+        began = asyncio.Event()
+        reply = (await client.do(request, began.wait, {"heavy": plan})).value
+        client.record("last", 1)
     await send({"type": "http.response.start", "status": 200})
-    await send({"type": "http.response.body", "body": b"own"})
+    await send({"type": "http.response.body", "body": reply})
 """
+GUNICORN = "gunicorn service:app --bind fd://{fd} --no-control-socket"
 SERVERS = {
-    "gunicorn": "gunicorn service:app --bind fd://{fd} --no-control-socket",
+    "gunicorn": GUNICORN,
+    "gunicorn's threads": GUNICORN + " --threads 4",
+    "gunicorn's gevent": GUNICORN + " --worker-class gevent",
     "uvicorn": "uvicorn service:asgi --fd {fd} --lifespan off",
     "uwsgi": "uwsgi --master --enable-threads --die-on-term --module service:app --http-socket fd://{fd}",
 }
 
 
-@pytest.mark.parametrize("server", SERVERS)
-def test_a_worker_has_its_own_session_and_a_graceful_stop_keeps_its_outcomes(agent, spool, monkeypatch, server):
+@contextlib.contextmanager
+def serving(server, spool, monkeypatch, agent):
     monkeypatch.setenv("SERVER", server)
     monkeypatch.setenv("EBB_AGENT", agent.address)
     (spool / "service.py").write_text(PATIENT + SERVICE)
     with socket.create_server(("127.0.0.1", 0)) as port:
-        command = SERVERS[server].format(fd=port.fileno()).split()
+        command = SERVERS.get(server, server).format(fd=port.fileno()).split()
         caller = http.client.HTTPConnection(*port.getsockname(), timeout=PATIENCE)
-        with subprocess.Popen(command, cwd=spool, pass_fds=[port.fileno()]) as process, contextlib.closing(caller):
+        with subprocess.Popen(command, cwd=spool, pass_fds=[port.fileno()]) as process:
             try:
-                caller.request("GET", "/")
-                agent.accept()
-                agent.expect(_wire.BEGIN)
-                assert caller.getresponse().read() == b"own"
+                yield caller
             finally:
+                caller.close()
                 process.terminate()
+
+
+@pytest.mark.parametrize("server", SERVERS)
+def test_a_worker_serves_a_plan_in_its_own_session_and_a_stop_keeps_its_outcomes(agent, spool, monkeypatch, server):
+    with serving(server, spool, monkeypatch, agent) as caller:
+        caller.request("GET", "/")
+        agent.accept()
+        request = agent.start_plan()
+        agent.send(_wire.REPLY, agent.expect(_wire.CALL)[0], 0, "", b"scores")
+        assert agent.expect(_wire.RETURN)[1].integer() == 0
+        agent.result(request, "enhanced")
+        assert caller.getresponse().read() == b"scores"
     assert ['"last"' in file.read_text() for file in spool.glob("*.outcomes")] == [True]
+
+
+@pytest.mark.parametrize("server", [*SERVERS, GUNICORN + " --preload"])
+def test_a_worker_serves_baseline_while_the_agent_is_frozen_and_once_it_has_gone(agent, spool, monkeypatch, server):
+    with serving(server, spool, monkeypatch, agent) as caller:
+        for _ in range(2):
+            caller.request("GET", "/alone")
+            assert caller.getresponse().read() == b"base"
+            caller.close()
+            agent.listener.close()
 
 
 def test_under_gevent_a_plan_is_not_charged_for_what_runs_while_it_waits(agent):
