@@ -58,14 +58,18 @@ type Front struct {
 	// silentFor is how long an idle one that replies to no ping is given to call again, and awaited counts those.
 	silentFor time.Duration
 	awaited   atomic.Int64
-	roundTrip func(caller net.Conn) time.Duration
-	backends  backends
-	pools     pools
-	idlers    idlers
-	visitors  sync.Map // those that have spoken, as keys
-	acceptor  lanewire.Acceptor
-	ctx       context.Context
-	cancel    context.CancelFunc
+	// hushFor is the longest that a caller's answers wait for its GOAWAY.
+	hushFor time.Duration
+	// grantWithin is how long a request waits for the answer to an upgrade ahead of it.
+	grantWithin time.Duration
+	roundTrip   func(caller net.Conn) time.Duration
+	backends    backends
+	pools       pools
+	idlers      idlers
+	visitors    sync.Map // those that have spoken, as keys
+	acceptor    lanewire.Acceptor
+	ctx         context.Context
+	cancel      context.CancelFunc
 
 	unreachable, untrusted, badHeader rate.Sometimes
 }
@@ -75,7 +79,7 @@ func New(cfg Config) *Front {
 	f := &Front{Config: cfg, roundTrip: conduit.RoundTrip}
 	f.backends = backends{addr: cfg.Backend, connect: (*visitor).connectTo, idle: map[*visitor]*backendConn{}}
 	f.idlers = idlers{backends: &f.backends, limit: int(min(transport.OpenFiles()/4, mostOrphans))}
-	f.silentFor = keepAlive
+	f.silentFor, f.hushFor, f.grantWithin = keepAlive, longestHush, slowGrant
 	f.lull.Store(int64(longestLull))
 	f.ctx, f.cancel = context.WithCancel(context.Background())
 	f.draining, f.drain = context.WithCancel(context.Background())
