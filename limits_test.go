@@ -5,6 +5,7 @@ import (
 	"context"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"testing"
 
 	"github.com/lanternfeed/ebb"
@@ -43,4 +44,16 @@ func TestAPanicOnAPlansOwnGoroutineIsContained(t *testing.T) {
 	run.Env = append(os.Environ(), child+"=1")
 	out, _ := run.CombinedOutput()
 	knownbug.Shows(t, bytes.Contains(out, []byte("panic: the plan's own")), "Go recovers a panic only on the goroutine that raised it")
+}
+
+func TestAReadThatHidesItsOwnErrorFailsItsPlan(t *testing.T) {
+	got := do(t, ebbtest.Enhanced(t, "better", nil), func(ctx context.Context) (string, error) {
+		return ebb.Read(ctx, "rows", func(context.Context) (string, error) {
+			if _, err := os.ReadFile(filepath.Join(t.TempDir(), "rows")); err != nil {
+				return "partial", nil //nolint:nilerr // That is the mistake.
+			}
+			return "whole", nil
+		})
+	})
+	knownbug.Shows(t, got.Value == "partial", "a function that returns no error looks like one that had none")
 }

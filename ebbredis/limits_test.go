@@ -1,0 +1,25 @@
+package ebbredis_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/base/knownbug"
+)
+
+func TestAFailedReceiveOnAnOpenSubscriptionFailsThePlan(t *testing.T) {
+	rdb, _ := startRedis(t)
+	news := rdb.Subscribe(t.Context(), "v")
+	defer news.Close()
+	if _, err := news.Receive(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	res := do(t.Context(), t, base, func(ctx context.Context) string {
+		if _, err := news.ReceiveTimeout(ctx, time.Millisecond); err == nil {
+			return "whole"
+		}
+		return "partial"
+	})
+	knownbug.Shows(t, res.Value == "partial", "go-redis calls no hook for a subscription that is already open")
+}
