@@ -12,4 +12,4 @@
 
 **Not chosen:** Sending the terms over several grants. A lease would then be renewed under terms that lack a cut or a stop.
 
-**Not shown:** A controller still takes 4 MiB from a relay. By estimate, reports pass that only with some 20,000 endpoints in use at one relay.
+**Elsewhere:** [Reports had the same flaw](bug-large-reports-end-leases.md), on their way up.

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/control/cells"
 	"github.com/lanternfeed/ebb/internal/control/directory"
@@ -178,9 +180,10 @@ func (r *Relay) Request(now mono.Time) *ebbv1.RelayRequest {
 	r.sent, r.hurry = now, false
 	r.asked = r.lease.Ask(now)
 	r.awaited = r.asked
+	report := r.merger.DrainToSend()
 	req := &ebbv1.RelayRequest{
-		Request: r.awaited, Report: r.merger.Drain(), Clients: uint32(len(r.clients)),
-		Services: r.describeServices(now), TermsEpoch: r.services[""].terms.epoch, TermsNumber: r.services[""].terms.number, Leased: r.lease.Left(now) > 0,
+		Request: r.awaited, Report: report, Clients: uint32(len(r.clients)),
+		Services: r.describeServices(now, reportsBytes-proto.Size(report)), TermsEpoch: r.services[""].terms.epoch, TermsNumber: r.services[""].terms.number, Leased: r.lease.Left(now) > 0,
 		Relay: r.cfg.Seed, OwnClaim: claim, Claims: r.claims(now), Delegation: r.delegation.GetNumber(),
 	}
 	if !req.Leased {

@@ -20,6 +20,8 @@ const (
 	maxStrays = 5
 	// With more than fewServices, each reports in every second round, which halves the leader's work on reports.
 	fewServices, reportEvery = 16, 2*roundEvery - hurriedRound
+	// A controller takes 4 MiB. That leaves room for one more report on clients, and for the rest of a request.
+	reportsBytes = 4<<20 - meter.MaxClientBytes - 512<<10
 )
 
 // MaxMessage bounds a message from a controller. One may hold the terms or the status of
@@ -66,18 +68,13 @@ func (r *Relay) enroll(p *Peer) {
 	}
 }
 
-// describeServices returns the named services' part of a request, and forgets those that have no clients left.
-func (r *Relay) describeServices(now mono.Time) (all []*ebbv1.ServiceRequest) {
+// describeServices returns the named services' part of a request, whose reports have room bytes.
+func (r *Relay) describeServices(now mono.Time, room int) (all []*ebbv1.ServiceRequest) {
 	for _, name := range slices.Sorted(maps.Keys(r.services))[1:] {
 		s := r.services[name]
 		all = append(all, &ebbv1.ServiceRequest{Name: name, TermsEpoch: s.terms.epoch, TermsNumber: s.terms.number})
-		if len(r.services) <= fewServices || s.clients == 0 || now.Sub(s.reported) >= reportEvery {
-			all[len(all)-1].Report, s.reported = s.merger.Drain(), now
-		}
-		if s.clients == 0 {
-			delete(r.services, name)
-		}
 	}
+	r.addReports(now, all, room)
 	known := len(all)
 	for _, p := range r.clients {
 		if p.stray && len(all) < known+maxStrays && !slices.ContainsFunc(all[known:], func(s *ebbv1.ServiceRequest) bool { return s.Name == p.stated }) {
@@ -85,6 +82,27 @@ func (r *Relay) describeServices(now mono.Time) (all []*ebbv1.ServiceRequest) {
 		}
 	}
 	return all
+}
+
+// addReports gives the services that are due their reports, the longest unheard first, and forgets those that have no clients left.
+// Once the room is used, the rest go on merging for a later request.
+func (r *Relay) addReports(now mono.Time, to []*ebbv1.ServiceRequest, room int) {
+	few := len(r.services) <= fewServices
+	for _, req := range slices.SortedStableFunc(slices.Values(to), func(a, b *ebbv1.ServiceRequest) int {
+		return cmp.Compare(r.services[a.Name].reported, r.services[b.Name].reported)
+	}) {
+		s := r.services[req.Name]
+		if !few && s.clients > 0 && now.Sub(s.reported) < reportEvery {
+			continue
+		}
+		req.Report, s.reported = s.merger.DrainToSend(), now
+		if s.clients == 0 {
+			delete(r.services, req.Name)
+		}
+		if room -= proto.Size(req.Report); room <= 0 {
+			return
+		}
+	}
 }
 
 // takeTerms takes in the delegation and the terms of a grant that the relay has just accepted.

@@ -98,7 +98,7 @@ func (c *Client) count(t *clientTally, in *choose.Input, d *choose.Decision, end
 
 // Drain returns what was seen over the span since the last call, and forgets it.
 func (c *Client) Drain(span time.Duration) *pb.ClientReport {
-	return c.gateless.drain(drain(&c.tallies, span))
+	return fit(c.gateless.drain(drain(&c.tallies, span)))
 }
 
 func drain(tallies *stripe.Set[clientTally], span time.Duration) *pb.ClientReport {

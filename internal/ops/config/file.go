@@ -143,7 +143,9 @@ func (e *Error) Error() string {
 
 // Parse reads a configuration. An empty one is valid. Each fault found is an
 // [*Error], and several are joined.
-func Parse(data []byte) (*Config, error) { return parse(data, strictly, (*checker).namedCells) }
+func Parse(data []byte) (*Config, error) {
+	return parse(data, strictly, (*checker).namedCells, (*checker).stageNames)
+}
 
 // A reading is how much a text is forgiven.
 type reading int

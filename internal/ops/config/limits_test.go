@@ -45,3 +45,24 @@ func TestListsAreTakenUpToTheirLimits(t *testing.T) {
 		}
 	}
 }
+
+func TestStagesWhoseNamesFitNoReportAreRefusedButStillLoad(t *testing.T) {
+	text := func(nameBytes int) []byte {
+		name := fmt.Sprintf("%%0%dd", nameBytes-1)
+		all, stages := "pools: {p: {kind: reserved}}\nplans:\n", "&all ["+numbered("{name: s"+name+", pool: p, cost: 1ms}", MaxStages)+"]"
+		for i := range MaxListed {
+			all += fmt.Sprintf("  n"+name+": {service: v%d, stages: %s}\n", i, i/2, stages)
+			stages = "*all"
+		}
+		return []byte(all)
+	}
+	if _, err := Parse(text(64)); err != nil {
+		t.Errorf("the most stages, with names of 64 bytes: %v", err)
+	}
+	if _, err := Parse(text(65)); err == nil || !strings.Contains(err.Error(), "4096 stages") {
+		t.Errorf("with 65: %v", err)
+	}
+	if _, err := Load(text(128)); err != nil {
+		t.Errorf("stored: %v", err)
+	}
+}
