@@ -12,6 +12,6 @@
 
 **Cost:** A plan that gives its context to a job and leaves it running now gets baseline, with an error that says why.
 
-**Left:** A wrapper can hide the context, as in `submit(lambda: context.run(read))`. If the plan then waits only on a queue of its own, it makes the same calls as the one that sends a metric. `test_a_plan_that_gives_up_on_hidden_work_through_a_queue_is_unfinished` is expected to fail. [Java](bug-java-plan-gives-up-on-its-own-job.md) has the same kind.
+**Left:** A wrapper can hide the context, as in `submit(lambda: context.run(read))`. If the plan then waits only on a queue of its own, it makes the same calls as the one that sends a metric. Once the job begins its step, the plan is stopped until the client next connects, but the replies before that are partial. `test_a_plan_that_gives_up_on_hidden_work_through_a_queue_is_unfinished` is expected to fail. [Java](bug-java-plan-gives-up-on-its-own-job.md) has the same kind.
 
 **Tests:** `test_a_plan_that_gives_up_on_a_queued_job_is_unfinished`, and `test_waits.py`.

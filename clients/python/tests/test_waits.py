@@ -4,17 +4,20 @@ import asyncio
 import concurrent.futures
 import contextlib
 import contextvars
+import functools
 import queue
 import socket
 import threading
+import time
 
 import anyio
 import httpx
 import pytest
 from conftest import PATIENCE
-from test_client import a_step, a_step_on_a_thread, run_under_asyncio, start_thread, unfinished_steps
+from test_client import a_step, a_step_on_a_thread, do, run_under_asyncio, start_thread, unfinished_steps
 
 import ebb
+from ebb import _wire
 
 GAVE_UP = 1, "ebb._types.PlanError: ebb: the plan gave up on a task, job or thread, or left it running"
 TIMEOUTS = concurrent.futures.TimeoutError, asyncio.TimeoutError, queue.Empty
@@ -58,9 +61,10 @@ def test_a_plan_that_stops_waiting_for_a_queued_job_is_unfinished(agent, client,
     assert unfinished_steps(agent, client, meanwhile, plan) == GAVE_UP
 
 
-def test_a_plan_that_only_polls_a_queued_job_is_unfinished(agent, client, meanwhile, busy_pool):
+@pytest.mark.parametrize("bind", [lambda run: run, functools.partial])
+def test_a_plan_that_only_polls_a_queued_job_is_unfinished(agent, client, meanwhile, busy_pool, bind):
     def plan():
-        busy_pool.submit(contextvars.copy_context().run, a_step_on_a_thread).done()
+        busy_pool.submit(bind(contextvars.copy_context().run), a_step_on_a_thread).done()
 
     assert unfinished_steps(agent, client, meanwhile, plan) == GAVE_UP
 
@@ -86,6 +90,20 @@ def test_a_plan_that_gives_up_on_hidden_work_through_a_queue_is_unfinished(agent
             results.get(timeout=0)
 
     assert unfinished_steps(agent, client, meanwhile, plan)[0] == 1
+
+
+def test_a_plan_whose_hidden_work_has_begun_a_step_after_its_return_is_not_started_again(agent, client, meanwhile):
+    def plan():
+        queued.append(in_a_wrapper(a_step_on_a_thread))
+
+    queued = []
+    meanwhile(do, client, plan)
+    request = agent.start_plan()
+    agent.expect(_wire.RETURN)
+    agent.result(request, "failed", patience=PATIENCE)
+    with contextlib.suppress(ebb.PlanEnded):
+        queued.pop()()
+    assert "heavy is stopped" in unfinished_steps(agent, client, meanwhile, plan)[1] and not queued
 
 
 def test_a_plan_may_poll_a_job_and_leave_one_that_lacks_its_context(agent, client, meanwhile, busy_pool):
@@ -130,6 +148,7 @@ def test_an_asyncio_plan_that_stops_waiting_for_queued_work_is_unfinished(agent,
 
 def test_an_asyncio_plan_may_leave_a_task_that_it_never_waited_for(agent, meanwhile):
     async def plan():
+        background.append(asyncio.create_task(asyncio.to_thread(time.sleep, 0.1)))
         background.append(asyncio.create_task(asyncio.wait([asyncio.create_task(asyncio.sleep(PATIENCE))])))
         await asyncio.sleep(0)
 

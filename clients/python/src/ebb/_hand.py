@@ -69,6 +69,10 @@ class Hand:
         """Reports whether baseline may get the present work's results unseen. It awaits a shielded task."""
         return self._is_borrowed() or any(not (hand.awaited or hand.shielded) for hand in self._with_makers())
 
+    def is_a_threads_alone(self) -> bool:
+        """Reports whether the present work is on a plain thread, for nobody but the plan."""
+        return not (asyncio._get_running_loop() or self.may_be_shared() or self.may_be_a_batcher())
+
     def is_background(self) -> bool:
         """Reports whether the plan has only started the present work, as it may a batcher, and never waited for it."""
         return any(hand.began_in_time and not hand.awaited for hand in self._with_makers())

@@ -76,6 +76,7 @@ class Scope:
         self._unfinished: set[int] = set()
         self._answered: set[int] = set()
         self._needed: dict[tuple[int, Hand], Callable[[], bool]] = {}
+        self._seemed_whole = False  # when it returned
         self.hand = Hand()
         self._slice_ends = 0.0
 
@@ -88,6 +89,8 @@ class Scope:
         """Counts a step as unfinished before it runs. `step` takes the id."""
         ident = self.run.session.next_id()
         self._unfinished.add(ident)
+        if self._seemed_whole and in_hand.get(self.hand).is_a_threads_alone():
+            self.run.ration.stop("it returned before a thread of its own had begun a step")
         return ident
 
     def needs(self, work: object, has_run: Callable[[], bool]) -> None:
@@ -145,6 +148,7 @@ class Scope:
         elif given_up and not unfinished:
             self.run.blame(PlanError("ebb: the plan gave up on a task, job or thread, or left it running"))
             left = 1
+        self._seemed_whole = run.error is None and not unfinished and run.time_left() > 0
         run.session.returned(self.id, unfinished + left, run.error, late=not run.time_left(), http=len(self.http))
 
     @contextmanager

@@ -1,4 +1,4 @@
-"""Keeps a plan from starting while the work that it shares with baseline does harm."""
+"""Keeps a plan from starting while the work that it shares with baseline, or leaves behind, does harm."""
 
 import logging
 
@@ -7,10 +7,6 @@ from .outcomes._guest import log
 
 _AT_FIRST, _STARTS_FOR_ONE = 5.0, 100
 _SIGNED = "_ebb_ration"
-_STOPPED = (
-    "ebb: the plan {} is stopped, since a baseline failed with its error. "
-    "Run work that they share with contextvars.Context().run"
-)
 
 
 class Ration:
@@ -18,11 +14,11 @@ class Ration:
 
     def __init__(self, plan: str) -> None:
         self._left, self._plan = _AT_FIRST, plan
-        self._stopped = False
+        self._stopped = ""  # why
 
     def admit(self) -> None:
         if self._stopped:
-            raise PlanError(_STOPPED.format(self._plan))
+            raise PlanError(self._stopped)
         self._left = min(self._left + 1 / _STARTS_FOR_ONE, _AT_FIRST)
         if self._left < 1:
             raise PlanError("ebb: the plan is resting, since too many of its shared reads were made with no turn")
@@ -35,10 +31,10 @@ class Ration:
         vars(error).setdefault(_SIGNED, self)
         return error
 
-    def stop(self) -> None:
+    def stop(self, why: str) -> None:
         if not self._stopped:
-            self._stopped = True
-            log(logging.ERROR, "%s", _STOPPED.format(self._plan))
+            self._stopped = f"ebb: the plan {self._plan} is stopped, since {why}"
+            log(logging.ERROR, "%s", self._stopped)
 
 
 def of(plan: str, rations: dict[str, Ration]) -> Ration:
@@ -51,5 +47,5 @@ def stop_the_plan_behind(error: BaseException | None) -> None:
     while error is not None and id(error) not in seen:
         seen.add(id(error))
         if isinstance(error, PlanError) and (ration := vars(error).get(_SIGNED)):
-            ration.stop()
+            ration.stop("a baseline failed with its error. Run work that they share with contextvars.Context().run")
         error = error.__cause__ or error.__context__

@@ -37,7 +37,7 @@ def _need_thread(thread: threading.Thread) -> None:
 
 def _may_make_steps(code: object) -> bool:
     """Reports whether code is the `run` of a context that was copied in a plan."""
-    context = getattr(code, "__self__", None)
+    context = getattr(code.func if isinstance(code, functools.partial) else code, "__self__", None)
     return isinstance(context, contextvars.Context) and context.get(current) is not None
 
 
