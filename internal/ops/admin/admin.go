@@ -141,18 +141,26 @@ func (c *Client) Limit(ctx context.Context, by Author, share float64) (*ebbv1.Ch
 }
 
 func (c *Client) change(ctx context.Context, by Author, req *ebbv1.ChangeRequest) (*ebbv1.ChangeResponse, error) {
+	return c.changeSince(ctx, c.begin(), by, req)
+}
+
+func (c *Client) changeSince(ctx context.Context, began start, by Author, req *ebbv1.ChangeRequest) (*ebbv1.ChangeResponse, error) {
 	req.Id, req.Who, req.Why = rand.Uint64()|1, by.Who, by.Why
-	return c.Change(ctx, req)
+	return c.send(ctx, began, req)
 }
 
 // Change makes a change that has its own id, and so takes effect only once. Unless it is a stop, it names the last change
 // before it, so that a request which is given up and arrives late can undo nothing. A resume or a limit that is overtaken fails with Aborted.
 func (c *Client) Change(ctx context.Context, req *ebbv1.ChangeRequest) (*ebbv1.ChangeResponse, error) {
+	return c.send(ctx, c.begin(), req)
+}
+
+func (c *Client) send(ctx context.Context, began start, req *ebbv1.ChangeRequest) (*ebbv1.ChangeResponse, error) {
 	req.Who, req.Why = strings.ToValidUTF8(req.GetWho(), "\uFFFD"), strings.ToValidUTF8(req.GetWhy(), "\uFFFD")
 	stops := req.GetKind() == ebbv1.ChangeKind_CHANGE_KIND_STOP || req.GetKind() == ebbv1.ChangeKind_CHANGE_KIND_SCOPED_STOP
-	for {
+	for ; ; began = c.begin() {
 		if !stops {
-			if seen, err := c.lastSeen(ctx); err == nil {
+			if seen, err := c.lastSeen(ctx, began); err == nil {
 				req.Seen = &seen
 			} else if status.Code(err) != codes.Unimplemented { // A leader of 0.4 takes the change without.
 				return nil, err

@@ -52,13 +52,14 @@ func (c *Client) LimitIn(ctx context.Context, by Author, in Scope, share float64
 }
 
 func (c *Client) changeIn(ctx context.Context, by Author, in Scope, kind ebbv1.ChangeKind, limit float64) (*ebbv1.ChangeResponse, error) {
+	began := c.begin()
 	if err := c.checkUpgraded(ctx); err != nil {
 		return nil, err
 	}
 	if err := c.checkKnown(ctx, in, limit); err != nil {
 		return nil, err
 	}
-	return c.change(ctx, by, &ebbv1.ChangeRequest{Kind: kind, Plan: in.Plan, Zone: in.Zone, Limit: limit})
+	return c.changeSince(ctx, began, by, &ebbv1.ChangeRequest{Kind: kind, Plan: in.Plan, Zone: in.Zone, Limit: limit})
 }
 
 // checkKnown refuses a misspelt name, whose stop would be confirmed and stop nothing. It also refuses a limit that could not be kept.

@@ -52,27 +52,29 @@ func TestAChangeThatArrivesLateUndoesNothing(t *testing.T) {
 func TestAResumeWhoseLinkStallsLiftsNoLaterStop(t *testing.T) {
 	t.Parallel()
 	for _, ahead := range []time.Duration{0, time.Hour, -time.Hour} {
-		t.Run("the operator's clock is ahead by "+ahead.String(), func(t *testing.T) { resumeOverAStalledLink(t, ahead) })
+		t.Run("the operator's clock is ahead by "+ahead.String(), func(t *testing.T) { resumeOverAStalledLink(t, ahead, admin.Scope{}) })
 	}
+	t.Run("of a plan", func(t *testing.T) { resumeOverAStalledLink(t, 0, admin.Scope{Plan: "deep"}) })
+	t.Run("of a zone", func(t *testing.T) { resumeOverAStalledLink(t, 0, admin.Scope{Zone: "a", Unseen: true}) })
 }
 
-func resumeOverAStalledLink(t *testing.T, ahead time.Duration) {
+func resumeOverAStalledLink(t *testing.T, ahead time.Duration, in admin.Scope) {
 	n := start(t, server.Config{
 		Controller: true, Ledger: true, Relay: true, Bootstrap: true, InitialConfig: []byte(testConfig),
 		WallClock: func() time.Time { return time.Now().Add(-ahead) },
 	})
 	cluster, ctx := dial(t, transport.Config{}, n.Addr()), within(t)
-	must(cluster.Stop(ctx, admin.Author{}))(t)
+	must(cluster.StopIn(ctx, admin.Author{}, in))(t)
 	hop := must(net.Listen("tcp", "127.0.0.1:0"))(t)
 	defer hop.Close()
 	distant, resumed := dial(t, transport.Config{}, hop.Addr().String()), make(chan error)
 	go func() {
-		_, err := distant.Resume(ctx, admin.Author{})
+		_, err := distant.ResumeIn(ctx, admin.Author{}, in)
 		resumed <- err
 	}()
 	first := must(hop.Accept())(t)
 	time.Sleep(2 * time.Millisecond) // Changes are timed in milliseconds.
-	must(cluster.Stop(ctx, admin.Author{}))(t)
+	must(cluster.StopIn(ctx, admin.Author{}, in))(t)
 	go func() {
 		for from := first; from != nil; from, _ = hop.Accept() {
 			if to, err := net.Dial("tcp", n.Addr()); err == nil {
@@ -84,5 +86,5 @@ func resumeOverAStalledLink(t *testing.T, ahead time.Duration) {
 	if err := <-resumed; status.Code(err) != codes.Aborted {
 		t.Errorf("the earlier resume got %v", err)
 	}
-	must(distant.Resume(ctx, admin.Author{}))(t)
+	must(distant.ResumeIn(ctx, admin.Author{}, in))(t)
 }
