@@ -80,6 +80,7 @@ func (p *pool) learnQueued() {
 }
 
 // limitedTo is the most attempts a second that keep a plan within the operator's limit on it, in each of its pools.
+// A toll admits a share of requests, and new terms come too late for a burst. So a lull gets the share that its next burst can have.
 func (b *Brain) limitedTo(p *plan) float64 {
 	most := math.Inf(1)
 	limit, limited := b.limits.Plans[spelling.Key(p.Name)]
@@ -100,7 +101,7 @@ func (b *Brain) limitedTo(p *plan) float64 {
 		}
 		most = min(most, max(ratio(1e3*cores, costMs), 1e-9))
 	}
-	return most
+	return most * p.crest.lull()
 }
 
 // spareFor is the spare cores of the pools that can run a stage.

@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"fmt"
 	"math"
 	"testing"
 	"time"
@@ -25,6 +26,29 @@ plans: {wide: {uses: {redis: 1ms}, mode: live}, big: {uses: {spot: 10ms}, mode: 
 		}
 	}
 	w.within("the requests a second that could pay the toll", turn, allowed/2, allowed*1.2)
+}
+
+func TestAPlansLimitHoldsInEachBurst(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		calm         float64
+		lasts, every time.Duration
+	}{{0, 5 * second, 20 * second}, {10, 3 * second, 10 * second}, {0, 5 * second, time.Minute}} {
+		w := newWorld(t, "pools: {spot: {kind: opportunistic}}\nplans: {big: {uses: {spot: 10ms}, mode: live}}")
+		w.brain.SetLimits(w.now, Limits{Plans: map[string]float64{"big": 0.05}})
+		var attempts float64
+		for i := range 6 {
+			w.rate = 180
+			if got := w.run(c.lasts)["attempts"]; i > 1 {
+				attempts += got / 4
+			}
+			w.rate = c.calm
+			w.run(c.every - c.lasts)
+		}
+		w.rate = 180
+		w.run(20 * second)
+		w.within(fmt.Sprintf("with %+v, attempts in bursts over those in steady traffic", c), attempts/w.run(time.Minute)["attempts"], 0.6, 1.3)
+	}
 }
 
 func TestALimitOnAStoreIsAShareOfWhatFullWindowsWouldServe(t *testing.T) {

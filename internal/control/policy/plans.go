@@ -37,6 +37,7 @@ type plan struct {
 	attempts float64
 	// offered is the requests a second that could have it, and part its share of their growth.
 	offered, part float64
+	crest         crest // of offered
 	// olderFor is how much longer some of its clients count as being of version 0.3.
 	olderFor time.Duration
 	// Clients have lately tried it so many times a second, and so many of those ran.

@@ -27,6 +27,9 @@ func (b *Brain) price(now mono.Time) *pb.Terms {
 	b.market = market.New(t, b.traffic.sample, b.market)
 	b.shareGrowth(t)
 	for _, p := range b.plans {
+		p.crest.note(now, p.offered)
+	}
+	for _, p := range b.plans {
 		limits.Attempts = append(limits.Attempts, b.mostAttempts(p))
 	}
 	b.clear(now, pools, limits)

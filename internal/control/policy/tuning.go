@@ -117,6 +117,9 @@ const (
 	longestUseMemory = time.Minute
 	// Use past a limit is paid back over payBackIn, which is long enough for reports to show the effect.
 	payBackIn = 4 * time.Second
+	// A plan's limit is priced for its most requests of crestMemory, which outlasts a job that runs each minute.
+	// Steady traffic has a crest too, of about crestChance times the root of its rate.
+	crestMemory, crestChance = 70 * time.Second, 1.25
 	// A stage that has been refused or priced out, and has not run, for costTrusted sees its cost fade, with the memory costDoubt, to the
 	// declared one. It fades further while attempts are as tight as refusedTightness, where dispatchers begin to refuse.
 	costTrusted, costDoubt = 3 * time.Second, 1500 * time.Millisecond
