@@ -45,7 +45,7 @@ These use the cell of `flicker_test.go`, with a squeezed host, and 40 seeds of 1
 | And four probes for trouble that was seen without the plans | 0.84 | 0.88 (1) |
 
 Over all kinds of flicker, 4 runs of 480 have a cut of a minute, against 20.
-Used for every cut, the quicker regrowth took `hidden-store` from 8 broken windows to 13. Turning growth back at a hint left it at 13. So it applies only where baseline neither failed nor doubled its time, and that scenario is at 8 again. A wrong cut for gross trouble still lasts a minute or more.
+Used for every cut, the quicker regrowth took `hidden-store` from 8 broken windows to 13. Turning growth back at a hint left it at 13. So it applies only where baseline neither failed nor doubled its time, and that scenario is at 8 again. A wrong cut for gross trouble still lasts a minute or more. (For failures, that is [since fixed](bugs/bug-wrong-cut-for-failures-lasts.md).)
 Other cells were not tried as controls: they say that trouble is local, but not whose it is.
 
 ## A plan that was not running

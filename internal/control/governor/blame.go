@@ -166,7 +166,8 @@ func (s *Scope) judge(g *signal) {
 	}
 	for _, w := range v.guilty {
 		w.cause, w.evidence, w.treated, w.heldOut = g, g.describe(p.peak), sample{}, sample{}
-		w.mild = g.kind == starvation || g.kind == latency && p.peak.mean()-g.usual.mean() < math.Ln2 && (w.mild || w.strikes == 0)
+		w.mild = g.kind == starvation || g.kind == failures && w.strikes == 0 ||
+			g.kind == latency && p.peak.mean()-g.usual.mean() < math.Ln2 && (w.mild || w.strikes == 0)
 		if g.kind == starvation && p.peak.mean() <= squeezeLoss/2 {
 			w.suspend(ramp, shows)
 		} else {

@@ -53,9 +53,9 @@ func newBusyCell(t *testing.T, seed uint64, trouble string) (c *cell, while func
 
 var passingTroubles = []string{"a little slow", "failing", "squeezed"}
 
-func TestAWrongCutForMildTroubleIsOverIn45Seconds(t *testing.T) {
+func TestAWrongCutOfABusyCellIsOverIn45Seconds(t *testing.T) {
 	t.Parallel()
-	for _, trouble := range []string{"a little slow", "squeezed"} {
+	for _, trouble := range passingTroubles {
 		for seed := range uint64(5) {
 			c, while := newBusyCell(t, seed, trouble)
 			while(func() bool { return c.share["deep"] > 0.5 })

@@ -28,7 +28,7 @@ type work struct {
 	cause    *signal
 	evidence string
 	load     float64
-	// mild says that the trouble neither failed baseline nor doubled its time. Chance can do that much, and a relapse costs little.
+	// mild says that the trouble did not double baseline's time, or failed it for the first time. Chance can do that much, and slower growth would not shorten a relapse.
 	mild bool
 	// ran and rose say that, when its latest probe began, the plan had run since just before the trouble, and had just grown.
 	ran, rose bool
