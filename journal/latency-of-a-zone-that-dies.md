@@ -40,6 +40,12 @@ The lab's specification defines gate 2 as the "p99 of replies labeled baseline, 
 But the specification also says that every scheduled request counts, and that a failure is infinite. The checker keeps the stricter reading.
 The looser one would not remove the limit, since gate 1 fails by itself for some times of the crash.
 
+## What the tests hold
+
+`TestOnlyADyingZonesWindowsThatContainItsCrashBreak` replays `zone-loss`, `full-size-day` at 300 hosts and the 25 kept schedules. Every window must hold that does not contain the crash, and so must all of the other zones'.
+We first excused only the dying zone's own windows. Six schedules then failed, by 1.01 to 1.21% over nine pairs, each in one second of the whole fleet that contains the crash. The same lost requests count there, so those seconds are excused too. The fleet's windows of 5 s are not.
+`TestADyingZoneKeepsItsLastWindows` is expected to fail.
+
 ## The standard procedure
 
 Single pairs had left both scenarios inconclusive. The default three pairs settle it, so none is added: both **break** gate 2 in zone b. These are `ebb lab sim` at 9a7a0df, with c1910e6 in brackets.
