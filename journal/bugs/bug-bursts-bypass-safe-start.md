@@ -25,3 +25,6 @@ With the other fixes of that day to the safe start and quiet periods, `ebb lab s
 Over the seeds 41 to 76 it is 0.36 at 8ed44f7 and 0.32 at c5c036d, with pairs from 0.02 to 0.60 in both. So most of it is the price of [the safe start](bug-k11-unsafe-start.md), against 0.58 for the first pair at 48a21cb:
 hosts that are 92% busy have queues that swell by chance, which is taken for a setback, and the 20 s of rest fill most of what is measured.
 The work does come back. From 75 s after the overload, 11 seeds of 12 harvest 0.64 or 0.65. In the other (51), a false alarm of the front ends' test cut from the little that the safe start allowed, to a share of 1%, and that took 215 s to be whole.
+
+**A second look at the first burst**, by reading only. Clients can already keep to a rate, as they do for cuts, so the leader could give each its part of the allowance. But it knows only how many clients there are. One busy client among fifty idle ones would get a fiftieth of its work, for good.
+A rate that each client doubles by itself would avoid that, but needs new SDKs, and was not built.

@@ -41,6 +41,14 @@ Expecting the rise was rejected because it hides harm. When a plan's harm took o
 So probes still take 17 s in 100 of this ramp, and `TestAFleetThatSlowsByItselfIsNeverCut` is expected to fail.
 With [the regression](../safe-start-by-regression.md) they take 13 s, and leave 698 attempts a second.
 
+## The limiter's three tests, with the governor on
+
+`TestHarmAtFrontEndsIsCutAndWorkComesBack` and the tests of two speeds and of stalls switch the governor off. Each has a twin with the same workload and the governor on, in which harm is cut as well. Two of their checks fail there, and are expected to.
+
+- **A plan keeps 2% of its attempts.** Two convictions leave it none for its rest. We tried leaving it an eighth, which met every limit. But trouble that comes back while a plan has nothing is what clears that plan.
+  A harmless plan beside a harmful one then kept 0.002 of its work, and not 0.95, and flickering trouble cost up to 21%. So it was not kept.
+- **The limiter's own limit falls.** The governor ends the harm first, so the limiter sees none. `ebb status` then shows the cut, but not the note that front ends may be short of CPU. Showing that needs the harm to go on for the limiter's 7 to 14 s, so it was not tried.
+
 ## What they cost elsewhere
 
 With all three, one simulated pair each of `steady`, `moving-tail`, `hidden-store` and `ordinary-day` had the same verdicts as before. Of 32 starts beside a nearly full store, the same 10 broke.

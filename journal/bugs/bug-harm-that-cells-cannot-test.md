@@ -34,4 +34,12 @@ On real processes, with the tester's mock, cells with a third and with a twentie
 
 ## What is left
 
-Six cells of 80 requests/s that share one slow dependency were cut everywhere after about 15 s in one run. In another, p99 stayed at 58 to 67 ms, against 51, for the remaining 90 s. The cause is not known.
+Six cells of 80 requests/s that share one slow dependency were cut everywhere after about 15 s in one run. In another, p99 stayed at 58 to 67 ms, against 51, for the remaining 90 s. A model of that fleet shows the likely cause. The leader looks for a slowdown in at most 1.5 s of requests, and that is too few to tell a mild one from chance.
+
+| Baseline is slower by | Seconds of harm from 40 s to 120 s, in 16 seeds | Looking at 3 s | At 6 s |
+|---|---|---|---|
+| 20% | 0 | 0 | 0 |
+| 15% | Not run | 0 to 67 | 0 to 28 |
+| 12% | 38 to 80 | 8 to 74 | 0 to 60 |
+
+A longer look helps, but still misses, and every probe takes as long as its look. So it was not kept. `TestAMildSlowdownThatThinCellsShareIsCut` is expected to fail.

@@ -17,3 +17,4 @@ On real processes the healthy cell was still cut for good in 2 of 4 runs, agains
 - A cell keeps its cuts when it [moves to another relay](bug-harm-that-cells-cannot-test.md).
 
 On real processes, with all but the first of these, the healthy cell had a passing dip in 2 of 4 runs. With all, it had none in 4. One run in which a new cell began by failing requests still had a dip of some seconds.
+`TestANewCellsFirstFailuresStopNoOtherCell` shows that, and is expected to fail.

@@ -8,4 +8,7 @@
 
 **Fix:** None: this is open. A validating policy cannot write, so it cannot order two deletions. Refusing every deletion of a ready pod would, but `kubectl delete pod` and rolling updates need those. A webhook with state could, and was not built. Evict pods instead.
 
+**A second look**, by reading only: A policy could take the group's pods as its parameters, and refuse while another is terminating. That shortens the gap, but two requests that are admitted before either is written still pass.
+Letting only the StatefulSet's controller delete would end `kubectl delete pod`, and an eviction could still follow that controller's deletion before the budget had fallen.
+
 **Test:** `TestTwoDeletionsAtOnceBothPassTheAdmissionPolicy` in cmd/ebb is expected to fail.

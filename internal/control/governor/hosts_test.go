@@ -1,9 +1,12 @@
 package governor
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/lanternfeed/ebb/internal/base/knownbug"
 )
 
 // losing gives the cell's hosts a noisy loss.
@@ -164,14 +167,16 @@ func TestACutEndsWhenNoReservedHostIsLeft(t *testing.T) {
 // This test is expected to fail. It has the first design's limits: journal/bugs/bug-stolen-time-tests.md.
 func TestAnyLossThatExtraWorkCausesIsCutToAThirdAtOnce(t *testing.T) {
 	t.Parallel()
-	for loss, seen := range map[float64]bool{0.01: false, 0.05: true} {
+	shareAfter := func(loss float64) float64 {
 		c := newCell(t, 1)
 		c.losing(func() float64 { return either(c.now <= 10*second || c.meanShare() < 0.6, 0.0003, loss) })
-		if c.run(15 * second); c.meanShare() <= 0.3 != seen {
-			t.Fatalf("a loss of %v leaves a share of %v", loss, c.meanShare())
-		}
+		c.run(15 * second)
+		return c.meanShare()
 	}
-	t.Skip("expected to fail: a loss of 1% brings no cut")
+	if share := shareAfter(0.05); share > 0.3 {
+		t.Fatalf("a loss of 5%% leaves a share of %v", share)
+	}
+	knownbug.Shows(t, shareAfter(0.01) > 0.3, "a loss of 1% brings no cut")
 }
 
 // This test is expected to fail. The packets of its cell's extra work, and of records, still lengthen the queue of a host that is squeezed without them too.
@@ -180,8 +185,6 @@ func TestASqueezedHostCarriesNoneOfEbbsPackets(t *testing.T) {
 	c := newCell(t, 1)
 	c.hosts = func() *Hosts { return &Hosts{Squeezed: true} }
 	c.run(15 * second)
-	if work := c.run(2 * second)[""]; work > 0 {
-		t.Skipf("expected to fail: %.2f of extra work goes on", work)
-	}
-	t.Error("the bug is gone: make this an ordinary test, and change the documents")
+	work := c.run(2 * second)[""]
+	knownbug.Shows(t, work > 0, fmt.Sprintf("%.2f of extra work goes on", work))
 }

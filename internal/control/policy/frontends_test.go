@@ -63,7 +63,11 @@ func TestWithTheGovernorHarmAtFrontEndsIsCutAndWorkComesBack(t *testing.T) {
 
 	harm = 1
 	w.run(20 * second)
-	w.within("attempts under harm", w.run(5 * second)["attempts"]/free, 0, 0.4)
+	left := w.run(5 * second)["attempts"] / free
+	w.within("attempts under harm", left, 0, 0.4)
+	t.Run("some is left", func(t *testing.T) { // See journal/bugs/bug-guards-lost-with-the-governor.md.
+		knownbug.Shows(t, left < 0.02, fmt.Sprintf("the plans keep %.3f of their attempts", left))
+	})
 	w.within("the cutoff under harm, over the p99 with none", millis(w.cutoff())/60, 0.8, 1)
 	w.blames("big", "guard", "big", 0.3)
 
@@ -239,6 +243,11 @@ func TestTheGovernorAndTheLimiterTogetherCutOnlyForHarm(t *testing.T) {
 			harm = 1
 			w.run(within)
 			w.within("attempts under harm", w.run(5 * second)["attempts"]/free, 0, 0.6)
+			if limit := w.brain.Status(w.now).GuardLimit; name == "700ms" || name == "0.14 800" {
+				t.Run("status names the front ends", func(t *testing.T) { // See journal/bugs/bug-guards-lost-with-the-governor.md.
+					knownbug.Shows(t, limit > 0.6, "the governor cut first, so the limiter has seen no harm")
+				})
+			}
 		})
 	}
 	for _, every := range []time.Duration{700 * ms, 1300 * ms} {
