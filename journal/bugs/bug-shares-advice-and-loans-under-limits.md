@@ -12,7 +12,7 @@ Asking for the whole pool by the fullest zone was considered and not built, sinc
 Inside its share a service asks for 1.35 times its demand and not 1.1. The others' overbooking had otherwise been paid for by its refusals.
 
 That gave 32 to 36/s in the zone, but did not mend the shard on real processes (21/s), though its unit test passed. Clients counted requests by shard only where there was a safe cutoff, so under `allow_slower_p99` all shards seemed equally busy.
-They now count the others too, which gave 28 to 31/s. A service that shares nothing still ignores that count, since the effect on its harvest has not been measured.
+They now count the others too, which gave 28 to 31/s. A service that shared nothing at first ignored that count, so its hot shard was booked 2.4 times over and the others by half. It now counts them too (`TestAHotShardIsPricedWhereP99MayRiseToo`).
 
 **Cost:** Dividing 1,000 sites among 150 services took 93 ms on a busy machine (`BenchmarkDividing`). Such a pool is therefore divided every 1.5 s, and small ones every 125 ms as before.
 

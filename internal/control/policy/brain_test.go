@@ -162,6 +162,19 @@ func TestHotShardAndRisingCost(t *testing.T) {
 	w.within("work on a lost shard", w.run(2 * second)["store/3"], 0, 0)
 }
 
+func TestAHotShardIsPricedWhereP99MayRiseToo(t *testing.T) {
+	slowtest.Sweep(t)
+	t.Parallel()
+	w := newWorld(t, twoLevers+"\nendpoints: {home: {cutoff: 150ms, allow_slower_p99: true}}")
+	w.shard = func() string { return fmt.Sprint(max(w.random.IntN(8)-4, 0)) }
+	w.factor["join"] = 3
+	w.run(25 * second)
+	sums := w.run(10 * second)
+	for _, shard := range []string{"0", "1", "2", "3"} {
+		w.within("shard "+shard, sums["store/"+shard]/w.booked("store", 1), 0.75, 1.25)
+	}
+}
+
 func TestCapLimitAndStop(t *testing.T) {
 	slowtest.Sweep(t)
 	t.Parallel()

@@ -32,7 +32,7 @@ type Use struct {
 
 // SetPortion takes effect at the next prices. It keeps the map.
 func (b *Brain) SetPortion(p Portion) {
-	b.portion, b.traffic.room, b.traffic.countsUntimed = p, int(sampleSize*p.Sample), len(p.Of) > 0
+	b.portion, b.traffic.room = p, int(sampleSize*p.Sample)
 }
 
 // Rate is the requests a second for which the service may want extra work.

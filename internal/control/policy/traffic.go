@@ -20,9 +20,6 @@ import (
 
 // traffic is what clients are being asked for, whatever they then do about it.
 type traffic struct {
-	// countsUntimed adds to the shards' weights the requests that have no safe cutoff. Services that share a pool need that to split it by shard.
-	countsUntimed bool
-
 	random    *rand.PCG
 	sample    []market.Offer // the latest, oldest first
 	room      int            // for so many
@@ -211,10 +208,7 @@ func (t *traffic) learnShards(elapsed time.Duration, counts []*pb.ShardCount) {
 		}
 	}
 	for _, c := range counts {
-		requests := c.Requests
-		if t.countsUntimed {
-			requests += c.Untimed
-		}
+		requests := c.Requests + c.Untimed // The latter have no safe cutoff, but load the shard all the same.
 		if requests == 0 {
 			continue
 		}
