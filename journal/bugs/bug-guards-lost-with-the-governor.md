@@ -43,7 +43,7 @@ With [the regression](../safe-start-by-regression.md) they take 13 s, and leave 
 
 ## The limiter's three tests, with the governor on
 
-`TestHarmAtFrontEndsIsCutAndWorkComesBack` and the tests of two speeds and of stalls switch the governor off. Each has a twin with the same workload and the governor on, in which harm is cut as well. Two of their checks fail there, and are expected to.
+`TestHarmAtFrontEndsIsCutAndWorkComesBack` and the tests of two speeds and of stalls switch the governor off. Each has a twin with the same workload and the governor on, in which harm is cut as well. Two of their checks often fail with it on, which `TestTheLimitersTestsPassWithTheGovernorOn` is expected to show.
 
 - **A plan keeps 2% of its attempts.** Two convictions leave it none for its rest. We tried leaving it an eighth, which met every limit. But trouble that comes back while a plan has nothing is what clears that plan.
   A harmless plan beside a harmful one then kept 0.002 of its work, and not 0.95, and flickering trouble cost up to 21%. So it was not kept.

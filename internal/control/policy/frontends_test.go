@@ -63,11 +63,7 @@ func TestWithTheGovernorHarmAtFrontEndsIsCutAndWorkComesBack(t *testing.T) {
 
 	harm = 1
 	w.run(20 * second)
-	left := w.run(5 * second)["attempts"] / free
-	w.within("attempts under harm", left, 0, 0.4)
-	t.Run("some is left", func(t *testing.T) { // See journal/bugs/bug-guards-lost-with-the-governor.md.
-		knownbug.Shows(t, left < 0.02, fmt.Sprintf("the plans keep %.3f of their attempts", left))
-	})
+	w.within("attempts under harm", w.run(5 * second)["attempts"]/free, 0, 0.4)
 	w.within("the cutoff under harm, over the p99 with none", millis(w.cutoff())/60, 0.8, 1)
 	w.blames("big", "guard", "big", 0.3)
 
@@ -225,6 +221,49 @@ func TestStallsThatAreNotExtraWorksDoingBringNoCut(t *testing.T) {
 	}
 }
 
+// This test is expected to fail: journal/bugs/bug-guards-lost-with-the-governor.md. It asks what the limiter's
+// tests above ask, with the governor on. Which of the two cuts first is a matter of chance, so it tries several.
+func TestTheLimitersTestsPassWithTheGovernorOn(t *testing.T) {
+	slowtest.Sweep(t)
+	t.Parallel()
+	// some reports whether harm ever leaves a world as its test would refuse.
+	some := func(build func(harm *float64) *world, refused func(w *world, free float64) bool) bool {
+		for start := range 12 {
+			var harm float64
+			w := build(&harm)
+			w.run(time.Duration(15+start) * second)
+			free := w.run(5 * second)["attempts"]
+			if harm = 1; refused(w, free) {
+				return true
+			}
+		}
+		return false
+	}
+	slowed := func(t *testing.T, harm *float64) *world {
+		return guarded(t, func(_ *world, busy float64) float64 { return 1 + *harm*busy })
+	}
+	unlimited := func(w *world, _ float64) bool {
+		w.run(40 * second)
+		return w.brain.Status(w.now).GuardLimit > 0.6
+	}
+	t.Run("harm", func(t *testing.T) {
+		knownbug.Shows(t, some(func(harm *float64) *world { return slowed(t, harm) }, func(w *world, free float64) bool {
+			w.run(20 * second)
+			return w.run(5 * second)["attempts"] < 0.02*free
+		}), "the plans keep under 2% of their attempts")
+	})
+	t.Run("two speeds", func(t *testing.T) {
+		knownbug.Shows(t, some(func(harm *float64) *world {
+			w := slowed(t, harm)
+			w.twoSpeeds(800, 0.14)
+			return w
+		}, unlimited), "the limiter has seen no harm")
+	})
+	t.Run("stalls", func(t *testing.T) {
+		knownbug.Shows(t, some(func(harm *float64) *world { return stallingEvery(t, 700*ms, harm) }, unlimited), "the limiter has seen no harm")
+	})
+}
+
 // With the governor, either may be the one that cuts.
 func TestTheGovernorAndTheLimiterTogetherCutOnlyForHarm(t *testing.T) {
 	slowtest.Sweep(t)
@@ -243,11 +282,6 @@ func TestTheGovernorAndTheLimiterTogetherCutOnlyForHarm(t *testing.T) {
 			harm = 1
 			w.run(within)
 			w.within("attempts under harm", w.run(5 * second)["attempts"]/free, 0, 0.6)
-			if limit := w.brain.Status(w.now).GuardLimit; name == "700ms" || name == "0.14 800" {
-				t.Run("status names the front ends", func(t *testing.T) { // See journal/bugs/bug-guards-lost-with-the-governor.md.
-					knownbug.Shows(t, limit > 0.6, "the governor cut first, so the limiter has seen no harm")
-				})
-			}
 		})
 	}
 	for _, every := range []time.Duration{700 * ms, 1300 * ms} {
