@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -28,7 +29,22 @@ func (r *Room) Enter(now, start mono.Time, endpoint string, signs room.Signs) ro
 
 // Leave notes that a request's reply left at the given time.
 func (r *Room) Leave(at mono.Time, seat *room.Seat, held time.Duration) {
-	r.with(func(r *room.Room) { r.Leave(at, seat, held) })
+	r.leave(context.Background(), at, seat, held)
+}
+
+// leave is for a call with its request's context, whose end shows how much work follows.
+func (r *Room) leave(ctx context.Context, at mono.Time, seat *room.Seat, held time.Duration) {
+	r.mu.Lock()
+	rest := r.room.Leave(at, seat, held)
+	r.mu.Unlock()
+	if !rest.Watched() {
+		return
+	}
+	watch, cancel := context.WithTimeout(ctx, room.LongestRest)
+	context.AfterFunc(watch, func() {
+		defer cancel()
+		r.with(func(r *room.Room) { r.Finish(mono.Now(), rest, errors.Is(watch.Err(), context.Canceled)) })
+	})
 }
 
 func (r *Room) with(f func(*room.Room)) {
@@ -58,15 +74,17 @@ func (c *Client) roomOf(remote *Remote) *Room {
 }
 
 // takeRoom is for a baseline that has just finished. It returns a channel that is closed when hold ends, or the process needs the reply to leave.
-func (r *race[T]) takeRoom(hold context.Context, a *attempt, now mono.Time) (giveUp <-chan struct{}, giveBack func()) {
+func (r *race[T]) takeRoom(hold context.Context, a *attempt, now mono.Time, pastPeak bool) (giveUp <-chan struct{}, giveBack func()) {
 	remote, _ := r.ctx.(*Remote)
 	in := r.client.roomOf(remote)
 	if a.returned.Load() != 0 {
-		in.with(func(in *room.Room) { in.Ahead(r.place) })
+		if !pastPeak {
+			in.with(func(in *room.Room) { in.Ahead(r.place) })
+		}
 		return hold.Done(), func() {}
 	}
 	hold, end := context.WithCancel(hold)
-	h, held := &room.Hold{Start: r.start, Place: r.place, End: end}, false
+	h, held := &room.Hold{Start: r.start, Place: r.place, PastPeak: pastPeak, End: end}, false
 	if in.with(func(r *room.Room) { held = r.Hold(now, h) }); !held {
 		end()
 		return hold.Done(), end

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
@@ -21,7 +22,7 @@ func (c *Chooser) Decide(now mono.Time, in *Input, rnd uint64) (d Decision) {
 // never learn that they would have been, so the token names both draws.
 func (c *Chooser) Switch(now mono.Time, in *Input, rnd uint64, first *Decision) Decision {
 	d := c.second(now, in, rnd, first, true)
-	if d.Reason == ShardBusy {
+	if d.Plan == nil && d.Reason != Holdout {
 		d.Reason = Late
 	}
 	return d
@@ -42,7 +43,10 @@ func (c *Chooser) second(now mono.Time, in *Input, rnd uint64, first *Decision, 
 		d.Passed, d.PassedClass = first.Plan, first.Class
 	}
 	if d.Plan == nil && d.Reason != Holdout {
-		d.Reason, d.About = ShardBusy, first.Book.Name
+		d.Reason, d.About = Refused, first.Book.Name
+		if slices.ContainsFunc(first.Book.Stages, func(st Stage) bool { return st.Sharded }) {
+			d.Reason = ShardBusy
+		}
 	}
 	return d
 }
@@ -97,7 +101,7 @@ func (c *Chooser) decide(now mono.Time, in *Input, rnd uint64, first, d *Decisio
 		}
 	case first == nil && !r.dice.roll(in.Stalls.share(now, r.bid.cutoff)):
 		d.Reason = Starved
-	case first == nil && in.Crowded > 0 && d.NeedsRoom() && r.dice.roll(in.Crowded):
+	case first == nil && (in.Full && !d.NeedsRoom() || in.Crowded > 0 && d.NeedsRoom() && r.dice.roll(in.Crowded)):
 		d.Reason = Crowded
 	case r.dice.roll(r.bid.segment.Skip):
 		d.Reason = Ceiling
@@ -106,8 +110,9 @@ func (c *Chooser) decide(now mono.Time, in *Input, rnd uint64, first, d *Decisio
 			r.bid.Plans &= v.terms.secondChoices(&first.Assignment)
 		}
 		r.closeFanOuts(in.Shards)
-		if r.assign(d, in.Endpoint); in.Partial && d.NeedsRoom() {
-			left := max(r.bid.cutoff/cutoffPerAllowance-in.HeldBefore, 1)
+		r.assign(d, in.Endpoint)
+		if allowance := r.bid.cutoff / cutoffPerAllowance; (in.Partial || in.RestVaries > 2*allowance) && d.NeedsRoom() {
+			left := max(allowance-in.HeldBefore, 1)
 			d.MaxWait = min(cmp.Or(d.MaxWait, left), left)
 		}
 	}

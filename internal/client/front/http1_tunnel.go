@@ -9,7 +9,6 @@ import (
 	"io"
 	"net/http"
 	"strconv"
-	"strings"
 	"sync"
 	"time"
 
@@ -18,13 +17,6 @@ import (
 
 // slowGrant is how long an upgrade's answer may take before its backend is thought to be waiting for what follows.
 const slowGrant = time.Second
-
-// needsTunnel is false for the offers of HTTP/2 and of TLS that some clients make with every request.
-// The front declines those, so that the request can have a plan.
-func needsTunnel(r *http1Message) bool {
-	upgrade := strings.ToLower(r.header.Get("Upgrade"))
-	return r.method == http.MethodConnect || upgrade != "" && upgrade != "h2c" && !strings.HasPrefix(upgrade, "tls/")
-}
 
 // tunnel gives a caller that asks for another protocol a new backend connection, and copies bytes both ways.
 // If the backend declines, the connection ends with its answer, unless another request has gone ahead of that.

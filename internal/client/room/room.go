@@ -8,6 +8,7 @@
 //   - If no requests arrive while replies are held, they may be queueing outside, as for a worker that
 //     takes one at a time. Such a process holds replies for only a small share of its time.
 //
+// An endpoint that is allowed a slower p99 asks for more than that, and is bounded only by a limit that has been met.
 // journal/bugs/bug-held-replies-get-requests-shed.md has what each of the two does alone.
 package room
 
@@ -55,13 +56,18 @@ type Room struct {
 	lost [mostSpare + 1]float64
 
 	calls calls
+	limit limit
 }
 
 // Seat is what a request is told as it enters.
 type Seat struct {
 	// Crowded is the chance that it must do without a plan.
 	Crowded float64
-	Place   Place
+	// Full says that it must, even where its endpoint is allowed a slower p99.
+	Full  bool
+	Place Place
+	// RestVaries is by how much the work that follows the call usually differs between requests.
+	RestVaries time.Duration
 	Call
 }
 
@@ -74,7 +80,7 @@ type Place struct {
 
 // Tell sets what a decision needs to know of the seat.
 func (s *Seat) Tell(in *choose.Input) {
-	in.Crowded, in.Partial, in.HeldBefore = s.Crowded, s.Partial, s.Held
+	in.Crowded, in.Full, in.Partial, in.HeldBefore, in.RestVaries = s.Crowded, s.Full, s.Partial, s.Held, s.RestVaries
 }
 
 // Hold is one reply's wait for its plan.
@@ -82,6 +88,8 @@ type Hold struct {
 	// Start and Place are the request's.
 	Start mono.Time
 	Place Place
+	// PastPeak says that its endpoint is allowed a slower p99.
+	PastPeak bool
 	// End makes the reply leave. It is for whoever Enter returns the hold to.
 	End func()
 }
@@ -106,16 +114,33 @@ func (r *Room) Enter(now, start mono.Time, endpoint string, signs Signs) (seat S
 	} else { // The last places are of little use to a plan that outlasts many arrivals.
 		seat.Place, seat.Crowded = Place{own, spare}, max(r.lost[spare]-bearableLoss, 0)/(1-bearableLoss)
 	}
-	seat.Crowded = min(seat.Crowded, 1-leastTried)
-	return seat, r.makeWay(own)
+	seat.Crowded, seat.RestVaries = min(seat.Crowded, 1-leastTried), own.rest.spread
+	r.limit.enter(r.at)
+	seat.Full = r.limit.full()
+	if end = r.makeWay(own); end == nil {
+		end = r.limit.makeWay()
+	}
+	return seat, end
 }
 
-// Leave notes that a request's reply has left, after being held for so long.
-func (r *Room) Leave(now mono.Time, seat *Seat, held time.Duration) {
+// Leave notes that a request's call has returned, after being held for so long.
+func (r *Room) Leave(now mono.Time, seat *Seat, held time.Duration) Rest {
 	r.calls.end(now, &seat.Call, held)
+	rest := r.restOf(now, seat)
+	if rest.counted {
+		r.all.resting++
+		rest.crowd.resting++
+	} else {
+		r.free(now, seat.Place.crowd)
+	}
+	return rest
+}
+
+func (r *Room) free(now mono.Time, own *crowd) {
 	r.advance(now)
+	r.limit.leave(r.at)
 	r.all.open--
-	seat.Place.crowd.open--
+	own.open--
 }
 
 // Ahead notes that a plan has finished before its baseline.
@@ -132,23 +157,32 @@ func (r *Room) learn(p Place, lost float64) {
 
 // Hold reports whether a reply may wait for its plan. If so, Unhold is due, however the wait ends.
 func (r *Room) Hold(now mono.Time, h *Hold) bool {
-	r.advance(now)
+	if r.advance(now); h.PastPeak {
+		return r.limit.hold(r.at, h)
+	}
 	if r.behind += (1 - r.behind) / remembered; r.credit < 0 || r.spare(h.Place.crowd) < 0 {
 		r.learn(h.Place, 1)
 		return false
 	}
-	i := len(r.holds)
-	for i > 0 && r.holds[i-1].Start > h.Start {
-		i--
-	}
-	r.holds = slices.Insert(r.holds, i, h)
+	r.holds = byStartWith(r.holds, h)
 	r.count(h, 1, 0)
 	return true
 }
 
+func byStartWith(holds []*Hold, h *Hold) []*Hold {
+	i := len(holds)
+	for i > 0 && holds[i-1].Start > h.Start {
+		i--
+	}
+	return slices.Insert(holds, i, h)
+}
+
 // Unhold notes the end of a wait.
 func (r *Room) Unhold(now mono.Time, h *Hold) {
-	r.advance(now)
+	if r.advance(now); h.PastPeak {
+		r.limit.unhold(r.at, h)
+		return
+	}
 	if i := slices.Index(r.holds, h); i >= 0 {
 		r.holds = slices.Delete(r.holds, i, i+1)
 		r.count(h, -1, 0)
