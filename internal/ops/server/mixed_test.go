@@ -25,8 +25,11 @@ import (
 const mixedConfig = `
 pools: {model: {kind: opportunistic}}
 segments: {minors: {max_coverage: 0%%}}
+measure: {outcomes: {complaints: {missing: zero, better: lower}}}
 plans:
-  quick: {service: feed, uses: {model: 1ms}, mode: live}
+  quick: {service: feed, uses: {model: 1ms}, mode: live, guardrails: {complaints: {tolerated_loss: 0.1}}}
+  rude: {service: %[1]s, uses: {model: 1ms}, mode: live, guardrails: {complaints: {tolerated_loss: 0.1}}}
+  harmful: {service: %[1]s, uses: {model: 1ms}, mode: live}
   slow: {service: %[1]s, uses: {model: 10ms}, mode: live}
   doomed: {service: %[1]s, uses: {model: 1ms}, mode: live}
 `
@@ -46,6 +49,8 @@ type mixedFleet struct {
 
 	mu            sync.Mutex
 	begun, served []mixedCall
+	// offered has every request, attempted those that tried their plan, and heldOut its controls. In these, each has the size 1.
+	offered, attempted, heldOut []mixedCall
 }
 
 func (f *mixedFleet) note(in *[]mixedCall, c mixedCall) {
@@ -84,17 +89,22 @@ func (f *mixedFleet) startGate(zone string) {
 }
 
 // startFrontEnd offers one of the plans in each request, until end is called.
-func (f *mixedFleet) startFrontEnd(service, zone string, plans ...string) (end func()) {
+func (f *mixedFleet) startFrontEnd(workers uint64, service, zone string, plans ...string) (end func()) {
 	client := must(ebb.New(ebb.Config{
 		Relays: []string{f.relay}, Service: service, Zone: zone, Logger: slog.New(slog.DiscardHandler), Script: script.Script{Unstalled: true},
 	}))(f.t)
 	ctx, cancel := context.WithCancel(f.t.Context())
 	var load sync.WaitGroup
-	for worker := range uint64(6) {
+	for worker := range workers {
 		load.Go(func() {
 			for random := rand.New(rand.NewPCG(52, worker)); ctx.Err() == nil; {
 				segment := []string{"minors", "adults", "adults", "guests"}[random.IntN(4)]
-				f.request(client, mixedCall{plans[random.IntN(len(plans))], zone, segment, 1 + random.IntN(3)}, random)
+				c := mixedCall{plans[random.IntN(len(plans))], zone, segment, 1 + random.IntN(3)}
+				res := f.request(client, c, random)
+				outcome, complaints := mixedOutcomes(c, res.Label == ebb.Enhanced, random)
+				// A record is given up only when its front end ends, whichever way its request went.
+				load.Go(func() { _ = client.Record(ctx, res.Token, outcome) })
+				load.Go(func() { _ = client.RecordNamed(ctx, res.Token, "complaints", complaints) })
 			}
 		})
 	}
@@ -103,7 +113,7 @@ func (f *mixedFleet) startFrontEnd(service, zone string, plans ...string) (end f
 	return end
 }
 
-func (f *mixedFleet) request(client *ebb.Client, c mixedCall, random *rand.Rand) {
+func (f *mixedFleet) request(client *ebb.Client, c mixedCall, random *rand.Rand) ebb.Result[string] {
 	took := time.Duration(30+random.IntN(90)) * time.Millisecond
 	req := ebb.Request{Segment: c.segment, Size: float64(c.size), Hints: []ebb.Hint{{Plan: c.plan, Value: 0.1 + random.Float64()}}}
 	res, err := ebb.Do(context.Background(), client, req,
@@ -117,6 +127,13 @@ func (f *mixedFleet) request(client *ebb.Client, c mixedCall, random *rand.Rand)
 	} else if res.Label == ebb.Enhanced {
 		f.note(&f.served, c)
 	}
+	one := mixedCall{c.plan, c.zone, c.segment, 1}
+	if f.note(&f.offered, one); res.Plan != "" {
+		f.note(&f.attempted, one)
+	} else if res.Reason == "holdout" {
+		f.note(&f.heldOut, one)
+	}
+	return res
 }
 
 func (f *mixedFleet) awaitServed(plan, zone string) {
@@ -132,7 +149,7 @@ func (f *mixedFleet) awaitServed(plan, zone string) {
 }
 
 // Every check is an upper bound on work, so a machine that is short of CPU only takes longer.
-func TestLimitsAndStopsHoldAcrossServicesAndZonesThroughARestartAndAMove(t *testing.T) {
+func TestLimitsStopsAndVerdictsHoldAcrossServicesAndZonesThroughARestartAndAMove(t *testing.T) {
 	slowtest.Sweep(t)
 	t.Parallel()
 	addrs, ctx, by := freeAddrs(t, 2), t.Context(), admin.Author{}
@@ -146,12 +163,15 @@ func TestLimitsAndStopsHoldAcrossServicesAndZonesThroughARestartAndAMove(t *test
 	ends := map[string]func(){}
 	for _, zone := range []string{"a", "b"} {
 		f.startGate(zone)
-		f.startFrontEnd("feed", zone, "quick")
-		ends[zone] = f.startFrontEnd("ads", zone, "slow", "slow", "doomed")
+		f.startFrontEnd(6, "feed", zone, "quick")
+		ends[zone] = f.startFrontEnd(6, "ads", zone, "slow", "slow", "doomed")
 	}
+	endJudged, endCrowd := f.startFrontEnd(6, "ads", "a", "rude", "harmful"), f.startFrontEnd(24, "ads", "b", "rude", "harmful")
 	for _, plan := range []string{"quick", "slow", "doomed"} {
 		f.awaitServed(plan, "b")
 	}
+	checkVerdicts := f.awaitVerdicts(op)
+	endCrowd()
 
 	const limit = 0.05
 	must(op.LimitIn(ctx, by, admin.Scope{Plan: "slow"}, limit))(t)
@@ -165,6 +185,7 @@ func TestLimitsAndStopsHoldAcrossServicesAndZonesThroughARestartAndAMove(t *test
 	stopped, slow := func(c mixedCall) bool { return c.plan == "doomed" || c.zone == "b" }, func(c mixedCall) bool { return c.plan == "slow" }
 	confirmed, stoppedBefore, slowBefore := time.Now(), f.units(&f.begun, stopped), f.units(&f.begun, slow)
 	check := func(after string) {
+		checkVerdicts(after)
 		f.awaitServed("quick", "a")
 		f.awaitServed("slow", "a")
 		if late, minors := f.units(&f.begun, stopped)-stoppedBefore, f.units(&f.begun, func(c mixedCall) bool { return c.segment == "minors" }); late+minors > 0 {
@@ -189,8 +210,10 @@ func TestLimitsAndStopsHoldAcrossServicesAndZonesThroughARestartAndAMove(t *test
 	must(op.Apply(ctx, by, fmt.Appendf(nil, mixedConfig, "search")))(t)
 	for zone, end := range ends {
 		end()
-		f.startFrontEnd("search", zone, "slow", "slow", "doomed")
+		f.startFrontEnd(6, "search", zone, "slow", "slow", "doomed")
 	}
+	endJudged()
+	f.startFrontEnd(6, "search", "a", "rude", "harmful")
 	for range 4 {
 		f.awaitServed("slow", "a")
 	}
