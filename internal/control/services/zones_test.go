@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/knownbug"
 	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/control/advice"
 	"github.com/lanternfeed/ebb/internal/control/cells"
@@ -62,6 +63,20 @@ services: {a: {shares: {model: 70%%}}}`, sharded), "a", "a", "a", "a", "b", "b",
 			}
 		})
 	}
+}
+
+// This test is expected to fail. Offers name no zone, so all zones are priced from one sample.
+func TestAZoneIsPricedForItsOwnMixOfRequests(t *testing.T) {
+	slowtest.Sweep(t)
+	t.Parallel()
+	w := newWorld(t, twoServices, "a", "a")
+	for i, n := range w.tenants {
+		n.zone, n.rate, n.unit = fmt.Sprint(i), 200, float64(1+9*i)
+		w.reach = append(w.reach, gatesIn(n.zone, n.zone))
+	}
+	w.settle(30 * time.Second)
+	poor, rich := w.tenants[0].attempts*cost.Seconds(), w.tenants[1].attempts*cost.Seconds()
+	knownbug.Shows(t, poor < rich/2, fmt.Sprintf("of one core each, a zone with low hints asks for %.2f, and one with high hints for %.2f", poor, rich))
 }
 
 func (w *world) advice() []*pb.Advice {
