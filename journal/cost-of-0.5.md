@@ -67,3 +67,34 @@ go run ./lab/ledgerload --rate 0 --batch 2000 --for 20s
 `Do` takes about twice as long, and no longer gains from more cores, so a process makes at most about 200,000 calls a second. The likely cause is the one lock around its count of requests in progress.
 The sidecars cost no more. The ledger's median peak is 13% lower, and its best run 24%. That load also issues the tokens, which are now encrypted and longer.
 The warm-up of 0.5 lost 181 s to the host, and reached only 161,000 records a second.
+
+## Python, Java and the agent
+
+8d8512fb and 2269fce6 ran in turn, three times each, on four cores of a 32-core AMD EPYC VM whose other cores were busy. Each entry gives all three runs, in µs. `record.py` and `steps.py` were copied into 8d8512fb.
+
+```sh
+bench/agent/record.py
+bench/agent/speed.py
+bench/agent/steps.py
+```
+
+| What | 0.4 | 0.5 |
+|---|---|---|
+| Python's `record`, median | 19, 9, 6 | 97, 109, 105 |
+| Its p99 | 48, 42, 30 | 247, 241, 251 |
+| Its p99 beside a thread that computes | 63, 54, 54 | **10,575, 10,623, 10,290** |
+| Java's `record`, median | 10, 9, 7 | 89, 93, 104 |
+| Its p99 | 77, 68, 74 | 559, 336, 391 |
+| Added to a request with no plan, median: threads | 64, 52, 48 | 61, 75, 72 |
+| asyncio | 43, 52, 56 | 56, 72, 54 |
+| Java | 20, 19, 21 | 22, 24, 22 |
+| The same with 16 plans and 64 shards: threads | 64, 65, 59 | 89, 90, 87 |
+| asyncio | 74, 81, 62 | 94, 83, 81 |
+| Java | 35, 30, 38 | 39, 43, 36 |
+| A Python plan's empty step, median: on its thread | 106, 94, 107 | 96, 101, 109 |
+| In a task | 150, 141, 146 | 198, 163, 168 |
+| Under `to_thread` | 385, 347, 369 | 513, 478, 484 |
+| Any `create_future`, once a plan has run | 0.18, 0.18, 0.18 | 0.52, 0.26, 0.26 |
+| The agent's CPU for a decision, the middle of three | 16, 16, 17 | 22, 22, 20 |
+
+`record` now waits for [the spool's thread](outcomes-in-a-spool.md). Beside a thread that computes, that takes two of the interpreter's switches, until its credit of 100 ms is spent. The agent's decisions cost a third more, which was not traced to a fix. Java's steps were not timed.
