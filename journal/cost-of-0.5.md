@@ -42,6 +42,17 @@ With one pair on each side, `thin-traffic` went from 0.792 to 0.736, `lopsided-r
 
 These are too noisy to show a cost. The window of 3.92, in which 9% of baseline replies were over the limit, came with almost no stolen time, and has not been traced.
 
+The same command, with 8d8512fb and 457bf231 in turn, on such a VM whose host was quiet. No request failed, and latency held in all eight runs.
+
+| Run | Worst window's p99 of 0.4 | Of 0.5 | Harvest of 0.4 | Of 0.5 | Seconds that CPUs waited for the host |
+|---|---|---|---|---|---|
+| Warm-up | 1.081 | 1.033 | 0.660 | 0.657 | 19 and 2 |
+| 1 | 1.036 | 1.001 | 0.689 | 0.655 | 0.5 and 1.5 |
+| 2 | 1.024 | 1.004 | 0.680 | 0.643 | 0.5 and 0.7 |
+| 3 | 1.032 | 1.032 | 0.676 | 0.663 | 0.5 and 0.5 |
+
+So the fixes cost `steady` 0.025 of harvest at the median, and 0.013 to 0.037 in single runs. Run 2 of 0.5 missed the scenario's target of 0.65.
+
 ## Each call, and the ledger's throughput
 
 8d8512fb and 511f6273 ran in turn on a 32-core AMD EPYC VM, once to warm up and then three times each. Its host was busy during the first of the three, for both. Each entry gives all three runs.
