@@ -81,6 +81,8 @@ type Brain struct {
 	traffic   traffic
 	readers   storeReaders
 	endpoints map[string]*tail.Tail
+	// excluded has the endpoints' excluded requests. They need no cutoff, but a store must protect them.
+	excluded  map[string]*tail.Tail
 	spellings otherSpellings
 	values    values
 	frontEnds frontEndTest
@@ -121,6 +123,7 @@ func New(cfg *config.Config, saved *pb.PolicyState, now mono.Time, seed uint64) 
 		inbox:     meter.NewMerger(random.Uint64()),
 		traffic:   newTraffic(random.Uint64()),
 		endpoints: map[string]*tail.Tail{},
+		excluded:  map[string]*tail.Tail{},
 		spellings: otherSpellings{},
 		values:    values{adopted: map[valueKey]value{}, withdrawn: withdrawals{}},
 		frontEnds: newFrontEndTest(),

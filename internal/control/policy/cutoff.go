@@ -10,36 +10,54 @@ import (
 	"github.com/lanternfeed/ebb/internal/client/choose"
 	"github.com/lanternfeed/ebb/internal/control/meter"
 	"github.com/lanternfeed/ebb/internal/control/tail"
+	"github.com/lanternfeed/ebb/internal/ops/config"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
 // learnTails takes a report as it arrives, since a falling cutoff cannot wait for the next step.
 // It returns the name that each endpoint is measured under, which may be that of one earlier in the same report.
 func (b *Brain) learnTails(now mono.Time, r *pb.ClientReport) (names []string) {
-	maps.DeleteFunc(b.endpoints, func(_ string, t *tail.Tail) bool { return now.Sub(t.Seen) > forgetAfter })
+	forgotten := func(_ string, t *tail.Tail) bool { return now.Sub(t.Seen) > forgetAfter }
+	maps.DeleteFunc(b.endpoints, forgotten)
+	maps.DeleteFunc(b.excluded, forgotten)
 	maps.DeleteFunc(b.spellings, func(_ string, seen mono.Time) bool { return now.Sub(seen) > forgetAfter })
 	measured := false
 	for _, e := range r.GetEndpoints() {
 		name := b.measuredAs(now, e.Name)
-		if names = append(names, name); b.endpoints[name] == nil {
-			if name == meter.BadName || strings.HasSuffix(name, choose.ExcludedSuffix) || len(b.endpoints) >= meter.MaxEndpoints && !b.evictFor(now, name) {
+		names = append(names, name)
+		tails := b.tailsFor(name)
+		if tails[name] == nil {
+			if name == meter.BadName || len(tails) >= meter.MaxEndpoints && !b.evictFor(now, name) {
 				continue
 			}
-			b.endpoints[name] = &tail.Tail{}
+			tails[name] = &tail.Tail{}
 		}
-		measured = b.endpoints[name].Learn(now, e, b.busiest()) || measured
+		measured = tails[name].Learn(now, e, b.busiest()) || measured
 	}
 	b.stale = b.stale || measured && b.held.farAbove(b.cutoffs())
 	return names
 }
 
+// tailsFor returns the table that an endpoint is measured in. Each has as many places.
+func (b *Brain) tailsFor(name string) map[string]*tail.Tail {
+	if strings.HasSuffix(name, choose.ExcludedSuffix) {
+		return b.excluded
+	}
+	return b.endpoints
+}
+
+// settingsOf returns an endpoint's configuration, which holds for its excluded requests too.
+func (b *Brain) settingsOf(name string) config.Endpoint {
+	return b.cfg.Endpoint(strings.TrimSuffix(name, choose.ExcludedSuffix))
+}
+
 // evictFor frees the place of an endpoint that is not listed, and reports whether it did. An unlisted
 // newcomer may only replace one that has no cutoff, or no traffic. The least measured goes first.
 func (b *Brain) evictFor(now mono.Time, newcomer string) bool {
-	listed := func(name string) bool { return b.cfg.Endpoint(name).Name != "" }
+	listed := func(name string) bool { return b.settingsOf(name).Name != "" }
 	privileged := listed(newcomer)
 	claims := map[string]float64{}
-	for name, t := range b.endpoints {
+	for name, t := range b.tailsFor(newcomer) {
 		if (privileged || t.Low.P99 == 0 || now.Sub(t.Seen) > endpointIdle) && !listed(name) {
 			claims[name] = t.Requests() * fade(now.Sub(t.Seen), endpointIdle)
 		}
@@ -47,7 +65,7 @@ func (b *Brain) evictFor(now mono.Time, newcomer string) bool {
 	if len(claims) == 0 {
 		return false
 	}
-	delete(b.endpoints, slices.MinFunc(slices.Collect(maps.Keys(claims)), func(x, y string) int {
+	delete(b.tailsFor(newcomer), slices.MinFunc(slices.Collect(maps.Keys(claims)), func(x, y string) int {
 		return cmp.Or(cmp.Compare(claims[x], claims[y]), cmp.Compare(x, y))
 	}))
 	return true

@@ -17,7 +17,7 @@ func (w withdrawals) guard(cfg *config.Config, verdicts []*pb.GuardrailVerdict) 
 		return slices.ContainsFunc(p.Guardrails, func(g config.Guardrail) bool { return g.Outcome == outcome && g.ToleratedLoss <= loss })
 	}
 	for _, s := range w {
-		if _, configured := cfg.Plan(s.Plan); configured {
+		if p, configured := cfg.Plan(s.Plan); configured && p.Version == s.Version { // A rollback would bring back its own guardrails.
 			changed = w.endGuardrails(s, func(g *pb.BrokenGuardrail) bool { return !holds(s.Plan, g.Outcome, g.ToleratedLoss) }) || changed
 		}
 	}
@@ -35,7 +35,7 @@ func (w withdrawals) guard(cfg *config.Config, verdicts []*pb.GuardrailVerdict) 
 // clears reports whether a verdict ends a broken guardrail. Only requests from after the withdrawal can show that
 // it is kept.
 func clears(v *pb.GuardrailVerdict, g *pb.BrokenGuardrail) bool {
-	return v.Outcome == g.Outcome && (v.Kept && v.FromSeconds >= g.ToSeconds || v.Uneven && g.Provisional)
+	return v.Outcome == g.Outcome && (v.Kept && v.ToleratedLoss <= g.ToleratedLoss && v.FromSeconds >= g.ToSeconds || v.Uneven && g.Provisional)
 }
 
 // followClock moves back a withdrawal that lies in the ledger's future, as after the ledger was replaced.

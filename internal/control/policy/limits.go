@@ -104,11 +104,31 @@ func (b *Brain) limitedTo(p *plan) float64 {
 	return most * p.crest.lull()
 }
 
-// spareFor is the spare cores of the pools that can run a stage.
+// learnSkews takes each pool's supply.
+func (b *Brain) learnSkews(whole []float64) {
+	zones := b.zones(whole)
+	var rate float64
+	for _, z := range zones {
+		rate += z.Rate
+	}
+	for i, p := range b.pools {
+		p.skew = 0
+		for _, z := range zones {
+			fullest := 1.0
+			for _, s := range z.Shards[i] {
+				fullest = max(fullest, ratio(s.Traffic, s.Capacity))
+			}
+			p.skew = max(p.skew, fullest*ratio(ratio(z.Rate, rate), ratio(z.Pools[i], whole[i])))
+		}
+	}
+}
+
+// spareFor is the spare cores of the pools that can run a stage, as if all were as short as their fullest zone or shard.
+// A toll admits the same share of requests everywhere.
 func (b *Brain) spareFor(stage config.Stage) (cores float64) {
 	for _, on := range b.pools {
 		if on.Name == stage.Pool || on.Name == stage.Or {
-			cores += on.cores * on.spare(&on.resource) * (1 - on.queued)
+			cores += on.cores * on.spare(&on.resource) * (1 - on.queued) / max(on.skew/evenSkew, 1)
 		}
 	}
 	return cores

@@ -56,6 +56,9 @@ func (b *Brain) clear(now mono.Time, whole []float64, limits market.Limits) {
 	for k, c := range b.caps {
 		limits.Caps[k] *= orWhole(b.portion.Of, Shared{Cap: c.Name})
 	}
+	if len(b.limits.Plans) > 0 {
+		b.learnSkews(whole)
+	}
 	for i, p := range b.plans {
 		if most := b.limitedTo(p); !math.IsInf(most, 1) {
 			limits.Attempts[i], limits.Strict = min(limits.Attempts[i], most), limits.Strict|1<<i

@@ -72,10 +72,10 @@ func (b *Brain) ownStoreNeed(store string) (need StoreNeed) {
 		return need
 	}
 	for name, r := range s.endpoints {
-		if t := b.endpoints[name]; t != nil && t.Low.P99 > 0 {
+		if t := b.tailsFor(name)[name]; t != nil && t.Low.P99 > 0 {
 			// Each baseline counts by its trips, since those that make the most are in the tail.
 			span, trips := window.Span(t.Low.P50, t.Low.P99), max(ratio(r.squares, r.trips), 1)
-			if b.cfg.Endpoint(name).AllowSlowerP99 { // That every trip meets a slow read is the worst case, which only the promise on p99 needs.
+			if b.settingsOf(name).AllowSlowerP99 { // That every trip meets a slow read is the worst case, which only the promise on p99 needs.
 				trips = 1
 			}
 			need = need.With(StoreNeed{span, time.Duration(float64(span) / trips), s.quickest})
@@ -114,7 +114,7 @@ func (b *Brain) learnReaders(now mono.Time, elapsed time.Duration, r *pb.Report)
 }
 
 func (b *Brain) noteReader(now mono.Time, store string, trips *pb.StoreTrips) {
-	name, _, measured := spelling.Find(b.endpoints, trips.Endpoint)
+	name, _, measured := spelling.Find(b.tailsFor(trips.Endpoint), trips.Endpoint)
 	s := b.readers.stores[store]
 	if !measured || s == nil && len(b.readers.stores) >= config.MaxListed {
 		return

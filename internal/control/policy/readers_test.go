@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/client/choose"
+	"github.com/lanternfeed/ebb/internal/control/meter"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -34,4 +36,23 @@ func TestABaselinesRoundTripsShareOneAllowance(t *testing.T) {
 
 	w.brain.SetConfig(w.now, w.parse(onAStore+"\nendpoints: {"+w.out.Terms.Endpoints[0].Name+": {cutoff: 1s, allow_slower_p99: true}}"))
 	w.within("a slow read, where p99 may rise", w.runReaders(time.Second, time.Millisecond, 5), 4.1, 6)
+}
+
+func TestAStoreProtectsAQuickReaderWhoseRequestsAreExcluded(t *testing.T) {
+	w, client := newWorld(t, onAStore), meter.NewClient(1)
+	w.rate = 600
+	in := &choose.Input{Endpoint: "checkout", Exclude: true}
+	const name = "checkout" + choose.ExcludedSuffix
+	var slowRead float64
+	for range 12 {
+		for range 100 {
+			client.Observe(in, choose.Decision{}, w.usual()/4, choose.Excluded, 0)
+		}
+		w.brain.Report(w.now, &pb.Report{Clients: client.Drain(step), Stores: []*pb.StoreReport{{Name: "redis", Trips: []*pb.StoreTrips{{Endpoint: name, Sum: 1, Squares: 1}}}}})
+		slowRead = w.runReaders(step, time.Millisecond/2, 1)
+	}
+	w.within("a slow read", slowRead, 0.5, 2.5)
+	if named(w.brain.Status(w.now).Endpoints, name) == nil || named(w.out.Terms.Endpoints, name) != nil {
+		t.Error("status lacks the excluded requests, or they have a cutoff")
+	}
 }

@@ -69,6 +69,9 @@ type pool struct {
 	// surplusShare is the part of the gates' time that was not core time, when this leader or an earlier one last saw them work.
 	surplusShare float64
 
+	// skew is how many times its even part of the traffic the fullest zone or shard has, or 0.
+	skew float64
+
 	store storeState
 	// queued is the part of a store's windows that is room to wait, and not to be served.
 	queued float64

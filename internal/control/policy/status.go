@@ -32,8 +32,8 @@ func (b *Brain) Status(now mono.Time) *pb.PolicyStatus {
 		}
 	}
 	s.Coverage = ratio(recent.reasons[choose.Enhanced], recent.requests)
-	for _, name := range slices.Sorted(maps.Keys(b.endpoints)) {
-		t := b.endpoints[name]
+	for _, name := range append(slices.Sorted(maps.Keys(b.endpoints)), slices.Sorted(maps.Keys(b.excluded))...) {
+		t := b.tailsFor(name)[name]
 		s.Endpoints = append(s.Endpoints, &pb.EndpointStatus{
 			Name: name, BaselineP50Ms: millis(t.Present.P50), BaselineP99Ms: millis(t.Present.P99),
 			CutoffMs:       float64(named(b.out.Terms.GetEndpoints(), name).GetCutoffUs()) / 1e3,

@@ -120,6 +120,8 @@ const (
 	// A plan's limit is priced for its most requests of crestMemory, which outlasts a job that runs each minute.
 	// Steady traffic has a crest too, of about crestChance times the root of its rate.
 	crestMemory, crestChance = 70 * time.Second, 1.25
+	// Even traffic, too, gives some zone or shard evenSkew times its part.
+	evenSkew = 1.2
 	// A stage that has been refused or priced out, and has not run, for costTrusted sees its cost fade, with the memory costDoubt, to the
 	// declared one. It fades further while attempts are as tight as refusedTightness, where dispatchers begin to refuse.
 	costTrusted, costDoubt = 3 * time.Second, 1500 * time.Millisecond

@@ -162,6 +162,20 @@ func TestOnlyItsGuardrailEndsANamedServicesWithdrawalAfterAFailover(t *testing.T
 	}
 }
 
+func TestALaterVersionsLooserGuardrailAcquitsNoEarlierOne(t *testing.T) {
+	w := newWorld(t, guarded)
+	verdict := func(v *pb.GuardrailVerdict) {
+		v.Plan, v.Version, v.Outcome = "a", "v1", "complaint"
+		w.all.Estimates(w.now, &pb.Estimates{Guardrails: []*pb.GuardrailVerdict{v}})
+	}
+	verdict(&pb.GuardrailVerdict{ToleratedLoss: 0.5, Broken: true})
+	w.apply(strings.NewReplacer("v1", "v2", "0.5", "5").Replace(guarded))
+	verdict(&pb.GuardrailVerdict{ToleratedLoss: 5, Kept: true})
+	if w.apply(guarded); len(w.all.owner("a").Belongings().Withdrawals) != 1 {
+		t.Error("a rollback serves the version that broke its guardrail")
+	}
+}
+
 func TestAnImportedGuardrailJoinsAWithdrawalForHarm(t *testing.T) {
 	w := newWorld(t, guarded)
 	w.all.Inherit(w.now, &pb.InheritRequest{Withdrawals: []*pb.SavedWithdrawal{{Plan: "a"}}}, 1)

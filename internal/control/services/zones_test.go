@@ -3,6 +3,7 @@ package services
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -60,6 +61,31 @@ services: {a: {shares: {model: 70%%}}}`, sharded), "a", "a", "a", "a", "b", "b",
 			used := func(i int) float64 { return w.tenants[i].attempts * cost.Seconds() }
 			if used(0) < 0.68 || used(4) < 0.25 || used(4) > 0.45 || used(5) < 0.85 {
 				t.Errorf("where both are busy they use %.2f and %.2f, and elsewhere the second uses %.2f", used(0), used(4), used(5))
+			}
+		})
+	}
+}
+
+func TestAPlansLimitHoldsInTheZoneOrShardThatHasItsTraffic(t *testing.T) {
+	for _, sharded := range []bool{false, true} {
+		t.Run(fmt.Sprint("sharded=", sharded), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, strings.Replace(twoServices, "opportunistic", fmt.Sprint("opportunistic, sharded: ", sharded), 1), "a", "a", "a", "a")
+			for i, n := range w.tenants {
+				if n.rate = 200; i > 0 {
+					n.rate = 4
+				}
+				if n.zone = fmt.Sprint(i); sharded {
+					n.zone, n.shard = "z", n.zone
+				}
+				at := gatesIn(n.zone, n.zone)
+				at.Shard = n.shard
+				w.reach = append(w.reach, at)
+			}
+			w.scope(limitOf("a", "", 0.2))
+			w.settle(20 * time.Second)
+			if used := w.tenants[0].attempts * cost.Seconds(); used < 0.1 || used > 0.27 {
+				t.Errorf("under a limit of 20%%, the plan uses %.2f of the busy core", used)
 			}
 		})
 	}
