@@ -24,11 +24,14 @@ func (s *store) adoptIfNewer(db pebble.Reader, batch *pebble.Batch, sum []byte, 
 	}
 	notBefore := s.meta.Clock
 	if date < held {
-		return []byte{adoptionDeclined}, tableUpload.clear(batch)
+		return []byte{adoptionDeclined}, errors.Join(tableUpload.clear(batch), s.doubtGains(batch))
 	} else if held != 0 && date > held {
 		notBefore = 0
 	}
 	adoption, err := s.adopt(db, batch, sum, notBefore, prunedBefore)
+	if err == nil && adoption[0] == adoptionDeclined {
+		err = s.doubtGains(batch)
+	}
 	if err != nil || adoption[0] != adoptionDone {
 		return adoption, err
 	}
@@ -55,13 +58,19 @@ func (s *store) adopt(db pebble.Reader, batch *pebble.Batch, sum []byte, notBefo
 	if clock < notBefore {
 		return []byte{adoptionDeclined}, nil
 	}
-	restored.unknown.Restored()
-	restored.zero.Restored()
-	for _, f := range restored.kept() {
+	s.estimators, s.meta.Clock, s.countedBefore = restored, clock, prunedBefore
+	return []byte{adoptionDone}, errors.Join(batch.Set(tableCounted.key(), encode(&prunedBefore), nil), s.doubtGains(batch))
+}
+
+// doubtGains lets only later records acquit a plan. An import brings withdrawals that may be newer than all
+// that the estimators know, whether those are its own or this ledger's.
+func (s *store) doubtGains(batch *pebble.Batch) error {
+	s.estimators.unknown.Restored()
+	s.estimators.zero.Restored()
+	for _, f := range s.estimators.kept() {
 		f.Estimator.Restored()
 	}
-	s.estimators, s.meta.Clock, s.countedBefore = restored, clock, prunedBefore
-	return []byte{adoptionDone}, errors.Join(batch.Set(tableCounted.key(), encode(&prunedBefore), nil), s.checkpoint(batch))
+	return s.checkpoint(batch)
 }
 
 func uploaded(db pebble.Reader) (saved []byte, err error) {
