@@ -34,6 +34,7 @@ const (
 // caller's Ebb-* headers, which anyone could have written. Extra work passes through untouched, so
 // one wrapped handler may serve both kinds. A request for a WebSocket or a tunnel is not counted, since it
 // may idle for hours, and to see it open Middleware would have to hide its ResponseWriter's own methods.
+// Put it inside an h2c handler, or a whole connection counts as one request.
 func Middleware(g *gate.Gate, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if gate.IsExtra(r.Context()) {

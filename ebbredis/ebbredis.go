@@ -24,7 +24,7 @@ var (
 //
 // A plan's command passes each of baseline's hooks once, whenever that was added. The hooks of forPlans are taken
 // for copies and skipped, except those added after Store while baseline gets no more. Plans fail if the two
-// clients differ in DB, Protocol or the names of a Ring's shards.
+// clients differ in DB, Protocol or the names of a Ring's live shards.
 //
 // Any error but redis.Nil fails the plan. So does a command on a client that was derived from baseline,
 // such as a Conn, since forPlans cannot stand in for it, and so does a subscription. A command that has been
@@ -32,7 +32,7 @@ var (
 //
 // Call Store before forPlans is first used, and before deriving any client from baseline.
 func Store(store string, baseline, forPlans redis.UniversalClient) {
-	r := &router{reader: reader{store: store}, baseline: baseline, mismatch: mismatch(baseline, forPlans)}
+	r := &router{reader: reader{store: store, sameShards: sameShards(baseline, forPlans)}, baseline: baseline, mismatch: mismatch(baseline, forPlans)}
 	entry := &tap{func(ctx context.Context, at *link, cmds []redis.Cmder) error { return at.next(ctx, cmds) }}
 	forPlans.AddHook(entry)
 	if single, ok := forPlans.(*redis.Client); ok {

@@ -17,7 +17,9 @@ import (
 type reader struct {
 	store   string
 	missing missingScripts
-	passing sync.Map // by command, its *passage
+	// sameShards fails while the two clients would look for the commands' keys in different places.
+	sameShards func([]redis.Cmder) error
+	passing    sync.Map // by command, its *passage
 }
 
 // A passage is a plan's read on its way through baseline's later hooks.
@@ -69,9 +71,17 @@ func (r *reader) passageOf(ctx context.Context, cmds []redis.Cmder) *passage {
 	return nil
 }
 
-// exchange sends commands on the plans' connections, and judges the store's own answers.
-func (r *reader) exchange(ctx context.Context, cmds []redis.Cmder, p *passage) error {
+// exchange sends commands on the plans' connections, and judges the store's own answers. onBaselines is the other way on.
+func (r *reader) exchange(ctx context.Context, cmds []redis.Cmder, p *passage, onBaselines sender) error {
+	if err := r.sameShards(cmds); err != nil {
+		p.failed.CompareAndSwap(nil, &err)
+		return trespass(ctx, err, onBaselines, cmds)
+	}
 	answer := p.forPlans(ctx, cmds)
+	if err := r.sameShards(cmds); err != nil {
+		answer = err
+		failAll(cmds, err)
+	}
 	if len(cmds) == 1 { // go-redis would do this only after its hooks.
 		cmds[0].SetErr(answer)
 	}

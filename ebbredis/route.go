@@ -72,7 +72,7 @@ func (r *router) extend(into func() links) links {
 	tail := new(tap)
 	tail.handle = func(ctx context.Context, at *link, cmds []redis.Cmder) error {
 		if p := r.passageOf(ctx, cmds); p != nil && p.tail == tail {
-			return r.exchange(ctx, cmds, p)
+			return r.exchange(ctx, cmds, p, at.next)
 		}
 		return at.next(ctx, cmds)
 	}

@@ -33,7 +33,7 @@ func (p *part) add(stageName string, call *pb.LaneCall, carries []*pb.Carry) err
 	case kind == choose.Store || kind == choose.Local:
 		return fmt.Errorf("ebb: the stage %q has no gates to call; use ebb.Read for a store, and ebb.Local for a local pool", stageName)
 	case kind == choose.AllShards && !p.scope.onShard:
-		return fmt.Errorf("ebb: the stage %q fans out, so call it inside ebb.FanOut", stageName)
+		return fmt.Errorf("ebb: the stage %q fans out, so call it inside ebb.FanOut, with a context that comes from its part's", stageName)
 	case kind != choose.AllShards && p.scope.onShard && plan.Stages[stage].Sharded:
 		return fmt.Errorf("ebb: the stage %q goes to Request.Shard alone, so it cannot be called inside ebb.FanOut", stageName)
 	}
