@@ -128,6 +128,11 @@ func TestOnlyADyingZonesWindowsThatContainItsCrashBreak(t *testing.T) {
 // This is expected to fail: journal/latency-of-a-zone-that-dies.md.
 func TestADyingZoneKeepsItsLastWindows(t *testing.T) {
 	replays(t)
-	_, inCrash, _ := replay(t, kept+"zone-crashes/random-13000117.yaml", sweptOn["1300"], check.MaxPairs)
+	var inCrash []check.Unheld
+	for _, seed := range []string{"13000117", "13000133", "14010038", "14010149", "14010175"} { // Each misses by little, so any change may mend one by chance.
+		if _, inCrash, _ = replay(t, kept+"zone-crashes/random-"+seed+".yaml", sweptOn[seed[:4]], check.MaxPairs); slices.ContainsFunc(inCrash, isBroken) {
+			break
+		}
+	}
 	knownbug.Shows(t, slices.ContainsFunc(inCrash, isBroken), fmt.Sprint(inCrash))
 }
