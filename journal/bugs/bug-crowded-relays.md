@@ -19,6 +19,7 @@
 | 3 | 0 | 5,878 | Holds |
 
 The shipped version was chosen by these same seeds, among five. None of the five failed a request, and the others broke latency on 1, 2, 3 and 4 of the seeds.
+On [five other seeds](bug-distant-relay-ends-all-plans.md) it broke latency on three, and failed no request.
 
 **What failed:** The first guess was that reports and cuts were merely delayed. A pause after each word of congestion cured the scenario, but in a model of one link its queue grew without end: a client sends freely until its next order has passed the queue. So did a gap that shrank with each plan sent. Doubling alone let 1,000 thin clients queue for 1.6 s, so the gap also follows the queue's depth.
 That model first had demand step at once to ten times the link's, with nothing dropped, which no version that was tried on it passed. The test has it grow as a safe start does.

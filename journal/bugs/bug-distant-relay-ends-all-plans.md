@@ -19,6 +19,13 @@
 | Any quickest trip, and a timer of the watch's own | Holds | Holds | 2.02% | 1.02% |
 | Shipped | Holds | Holds | 1.03% | 2.11% |
 
-A trace of the third showed clients with one or two orders, all made during a queue, whose distance was said to be up to 73 ms. That is why it must be steady. Counting every silence as a pause broke three seeds of four.
+Seed 3 is worse than it was, so five more were run once each, with no change after them. The scenario is on the edge with or without the fixes, when its undeclared store slows:
+
+| Version | Seed 4 | 5 | 6 | 7 | 8 |
+|---|---|---|---|---|---|
+| Neither fix | 1.45% | 1.03% | 1.06% | 2.14% | 1.43% |
+| Shipped | Holds | 1.03% | Holds | 1.10% | Holds |
+
+A trace of the third version showed clients with one or two orders, all made during a queue, whose distance was said to be up to 73 ms. That is why it must be steady. Counting every silence as a pause broke three seeds of four.
 
 **Cost:** A new distant client spaces out its plans for its first few seconds.
