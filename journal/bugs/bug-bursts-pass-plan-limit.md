@@ -12,4 +12,4 @@
 
 **Cost:** For 70 s after traffic falls, a limited plan gets as much less than its limit.
 
-**Left:** A first burst, also for a new leader, as with [the safe start](bug-bursts-bypass-safe-start.md).
+**Left:** A first burst, also for a new leader, as with [the safe start](bug-bursts-bypass-safe-start.md). `TestAPlansLimitHoldsInAFirstBurst` is expected to fail.

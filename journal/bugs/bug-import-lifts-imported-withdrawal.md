@@ -12,4 +12,4 @@
 
 **Cost:** One more checkpoint for each pass of such an import.
 
-**Left:** A controller's folder that is imported before its ledger's, into a cluster with records of its own, marks nothing.
+**Left:** A controller's folder that is imported before its ledger's, into a cluster with records of its own, marks nothing, and a controller may act for a second on estimates from before the mark. The controller cannot tell how old an estimate's records are. `TestAWithdrawalThatIsImportedAheadOfItsLedgerOutlastsEarlierEstimates` is expected to fail.

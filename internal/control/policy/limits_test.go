@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/knownbug"
 	"github.com/lanternfeed/ebb/internal/control/meter"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -49,6 +50,20 @@ func TestAPlansLimitHoldsInEachBurst(t *testing.T) {
 		w.run(20 * second)
 		w.within(fmt.Sprintf("with %+v, attempts in bursts over those in steady traffic", c), attempts/w.run(time.Minute)["attempts"], 0.6, 1.3)
 	}
+}
+
+// This test is expected to fail: journal/bugs/bug-bursts-pass-plan-limit.md.
+func TestAPlansLimitHoldsInAFirstBurst(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, "pools: {spot: {kind: opportunistic}}\nplans: {big: {uses: {spot: 10ms}, mode: live}}")
+	w.brain.SetLimits(w.now, Limits{Plans: map[string]float64{"big": 0.05}})
+	w.rate = 20
+	w.run(40 * second)
+	w.rate = 180
+	first := w.run(2 * second)["attempts"]
+	w.run(20 * second)
+	steady := w.run(20 * second)["attempts"]
+	knownbug.Shows(t, first > 1.5*steady, fmt.Sprintf("it has %.0f attempts a second, and later %.0f", first, steady))
 }
 
 func TestALimitOnAStoreIsAShareOfWhatFullWindowsWouldServe(t *testing.T) {

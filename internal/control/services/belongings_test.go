@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"github.com/lanternfeed/ebb/internal/base/knownbug"
 	"github.com/lanternfeed/ebb/internal/control/policy"
 	"github.com/lanternfeed/ebb/internal/ops/config"
 	"github.com/lanternfeed/ebb/internal/value/feature"
@@ -174,6 +175,17 @@ func TestALaterVersionsLooserGuardrailAcquitsNoEarlierOne(t *testing.T) {
 	if w.apply(guarded); len(w.all.owner("a").Belongings().Withdrawals) != 1 {
 		t.Error("a rollback serves the version that broke its guardrail")
 	}
+}
+
+// This test is expected to fail: journal/bugs/bug-import-lifts-imported-withdrawal.md.
+func TestAWithdrawalThatIsImportedAheadOfItsLedgerOutlastsEarlierEstimates(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, guarded, "a")
+	w.tenants[0].rate = 100
+	w.all.Estimates(w.now, &pb.Estimates{Estimates: []*pb.Estimate{{Plan: "a", Version: "v1", Uplift: 2, Low: 1, High: 3}}})
+	w.all.Inherit(w.now, &pb.InheritRequest{Withdrawals: []*pb.SavedWithdrawal{{Plan: "a", Version: "v1"}}}, 1)
+	w.run(35 * time.Second)
+	knownbug.Shows(t, len(w.all.owner("a").Belongings().Withdrawals) == 0, "an estimate from before the import has ended it")
 }
 
 func TestAnImportedGuardrailJoinsAWithdrawalForHarm(t *testing.T) {
