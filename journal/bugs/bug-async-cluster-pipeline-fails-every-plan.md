@@ -8,6 +8,6 @@
 
 **Fix:** When a plan makes the client find its nodes, that is a read of its own.
 
-**Elsewhere:** A plan's `mget_nonatomic` did the same on baseline's client, after a `MOVED` or before its first use. The guard refused it, and redis-py then closed all of baseline's connections. A plan now uses the plans' client for both.
+**Elsewhere:** A plan's `mget_nonatomic` did the same on baseline's client, after a `MOVED` or before its first use. The guard refused it, and redis-py then closed all of baseline's connections. A tester, which is a model, found that every plan failed so on a store that only plans read. A plan now uses the plans' client for both.
 
 **Tests:** `test_a_plan_may_enter_an_asyncio_clusters_pipeline` and `test_a_plans_mget_nonatomic_leaves_baselines_client_alone`.

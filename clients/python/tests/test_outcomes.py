@@ -1,3 +1,4 @@
+import contextlib
 import errno
 import http.server
 import itertools
@@ -16,7 +17,7 @@ import pytest
 from conftest import PATIENCE, PATIENT
 
 from ebb import Outcomes, outcomes
-from ebb.outcomes import _folder, _sender
+from ebb.outcomes import _folder, _outcome, _sender, _spool
 
 
 class Ledger(http.server.ThreadingHTTPServer):
@@ -400,3 +401,42 @@ def test_a_spool_file_that_has_vanished_is_only_missing_under_gevent_too(tmp_pat
     for _ in range(2):
         with pytest.raises(FileNotFoundError):
             _folder.File(str(tmp_path / "gone"))
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="Only Linux has locks that exclude their own process.")
+def test_another_interpreter_of_the_process_neither_claims_a_live_file_nor_unlocks_it(monkeypatch):
+    with contextlib.closing(_folder.Folder().new_file()) as live:
+        monkeypatch.setattr(_folder, "_open", _folder.PerProcess(dict))
+        for _ in range(2):
+            with contextlib.closing(_folder.File(live.path)) as other:
+                assert not other.claim()
+        as_java_would = "import os, sys; os.lockf(os.open(sys.argv[1], os.O_RDWR), os.F_TLOCK, 0)"
+        assert subprocess.run([sys.executable, "-c", as_java_would, live.path], capture_output=True).returncode
+
+
+def test_a_forked_child_does_not_keep_its_parents_file_locked():
+    fork, live = multiprocessing.get_context("fork"), _folder.Folder().new_file()
+    both = fork.Barrier(2, timeout=PATIENCE)
+    (child := fork.Process(target=lambda: (both.wait(), both.wait()))).start()
+    both.wait()
+    live.close()
+    with contextlib.closing(_folder.File(live.path)) as left:
+        claimed = left.claim()
+    both.wait()
+    child.join()
+    assert claimed
+
+
+def test_a_file_that_is_deleted_is_written_anew_with_the_next_outcome(spool, monkeypatch):
+    for name in "_USUAL_WAIT", "_LONGEST_WAIT":
+        monkeypatch.setattr(_spool, name, PATIENCE)
+    waiting = {}
+    kept = _spool.Spool(_folder.Folder(), waiting)
+    for token in "first", "second":
+        for file in spool.glob("*.outcomes"):
+            file.unlink()
+        outcome = waiting[token] = _outcome.make(token, 1, None)
+        kept.keep(outcome)
+    assert ['"first"' in file.read_text() for file in spool.glob("*.outcomes")] == [True]
+    waiting.clear()
+    kept.settle(PATIENCE)

@@ -5,6 +5,7 @@ import itertools
 import os
 import re
 import stat
+import struct
 import sys
 import tempfile
 import time
@@ -23,16 +24,24 @@ if sys.platform == "win32":
     def _lock(fd: int) -> None:
         msvcrt.locking(fd, msvcrt.LK_NBLCK, 1)
 else:
+    import fcntl
+
     _PLAINLY, _OPEN_TO_ALL = os.O_NOFOLLOW | os.O_NONBLOCK, stat.S_IWOTH
     _user = os.geteuid
 
+    _F_OFD_SETLK = 37  # Some builds of Python lack its name.
+
     def _lock(fd: int) -> None:
-        os.lockf(fd, os.F_TLOCK, 0)  # It is Java's kind of lock too, and a child does not inherit it.
+        """Both kinds exclude Java's. Linux's also excludes this process's other interpreters, as under uWSGI."""
+        if sys.platform == "linux":
+            fcntl.fcntl(fd, _F_OFD_SETLK, struct.pack("hhqqi4x", fcntl.F_WRLCK, os.SEEK_SET, 0, 0, 0))
+        else:
+            os.lockf(fd, os.F_TLOCK, 0)
 
 
 # The second and third kinds are those of 0.4, from Python and from Java.
 _SPOOL_FILE = re.compile(r"\d+-[0-9a-f]+\.outcomes|[0-9a-f]{16}-\w{8}\.json|\w+_\d+-\d+\.jsonl")
-# Closing any descriptor of a file ends the process's lock on it, so none is opened twice.
+# Off Linux, closing any descriptor of a file ends the process's lock on it, so none is opened twice.
 _open: PerProcess[dict[str, "File"]] = PerProcess(dict)
 
 
@@ -80,6 +89,17 @@ class File:
             with contextlib.suppress(OSError):
                 os.close(fd)
         _open.get().pop(os.path.basename(self.path), None)
+
+
+def _close_inherited() -> None:
+    """A child would keep its parent's files locked, and so unsent, after the parent's end."""
+    for files in _open.inherited():
+        for file in list(files.values()):
+            file.close()
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_close_inherited)
 
 
 class Folder:

@@ -31,6 +31,10 @@ class PerProcess(Generic[T]):
                 self._made.pop(ancestor, None)
         return own
 
+    def inherited(self) -> list[T]:
+        """Returns the ancestors' values, which the first `get` forgets."""
+        return [value for process, value in self._made.copy().items() if process != os.getpid()]
+
 
 def start(name: str, code: Callable[[], object]) -> bool:
     """Starts a background thread, unless threads have run out, Python is ending, or a fork would hang on it."""

@@ -89,7 +89,7 @@ class Spool:
             self._file.append(b"".join(lines))
             self._lines += len(lines)
             is_stale = self._lines > 2 * len(self._waiting) + _STALE_LINES
-            if is_stale or (tidy and not (self._waiting and os.path.exists(self._file.path))):
+            if is_stale or (tidy and not self._waiting) or not os.path.exists(self._file.path):
                 self._replace_file()
         elif tidy or time.monotonic() - self._failed_at >= _IDLE:
             self._replace_file()

@@ -22,6 +22,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 
 /**
  * A running plan, or one part of it. Any thread may use it.
@@ -168,10 +169,12 @@ public final class Scope {
       long work = run.session().nextId();
       run.session().send(workFrame(work, LOCAL_STAGE, stage));
       ThreadMXBean threads = ManagementFactory.getThreadMXBean();
-      long began = threads.getCurrentThreadCpuTime();
+      // A virtual thread has no CPU clock. A stage waits for nothing, so its elapsed time is near that.
+      LongSupplier clock = threads.getCurrentThreadCpuTime() < 0 ? System::nanoTime : threads::getCurrentThreadCpuTime;
+      long began = clock.getAsLong();
       return Run.asPlan(() -> CompletableFuture.completedFuture(compute.call())).whenComplete((v, error) -> {
         LOCAL_CORES.release();
-        long cpu = threads.getCurrentThreadCpuTime() - began;
+        long cpu = clock.getAsLong() - began;
         if (CORES == 1) { // Then it was baseline's core, which the agent rations.
           run.session().send(new Frame(Frame.SPENT, run.id()).integer(cpu));
         }

@@ -166,7 +166,7 @@ final class Spool {
   private void update(CharSequence text, boolean tidy) throws IOException {
     if (file != null && !failing) {
       file.append(text);
-      if (lines > 2 * waiting.size() + STALE_LINES || tidy && (waiting.isEmpty() || !Files.exists(file.path()))) {
+      if (lines > 2 * waiting.size() + STALE_LINES || tidy && waiting.isEmpty() || !Files.exists(file.path())) {
         replaceFile();
       }
     } else if (!failing || tidy || System.nanoTime() - failedAt >= IDLE) {

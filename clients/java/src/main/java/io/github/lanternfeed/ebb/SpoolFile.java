@@ -14,13 +14,9 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileAttribute;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 
 /** An open spool file. A process locks a file while it writes or sends it, so any other file is left over. */
 final class SpoolFile implements Closeable {
-  /** Closing any channel to a file ends the process's lock on it, so none is opened twice. */
-  private static final Set<Path> OPEN = ConcurrentHashMap.newKeySet();
-
   private final Path path;
   private FileChannel channel;
 
@@ -28,9 +24,17 @@ final class SpoolFile implements Closeable {
     this.path = path;
   }
 
+  /**
+   * Closing any channel to a file ends the process's lock on it, so none is opened twice. A system property says that
+   * it is open, since each class loader would have its own copy of a static field.
+   */
+  private static String markOf(Path path) {
+    return "ebb.spool.".concat(path.getFileName().toString());
+  }
+
   /** Makes a file, which gets its name once it is locked. */
   static SpoolFile create(Path path, FileAttribute<?>... attributes) throws IOException {
-    OPEN.add(path.getFileName());
+    System.setProperty(markOf(path), "open");
     SpoolFile file = new SpoolFile(path);
     Path part = path.resolveSibling(path.getFileName().toString().concat(".part"));
     try {
@@ -47,7 +51,7 @@ final class SpoolFile implements Closeable {
 
   /** Returns null if this process has the file open already. */
   static SpoolFile open(Path path) throws IOException {
-    if (!OPEN.add(path.getFileName())) {
+    if (System.getProperties().putIfAbsent(markOf(path), "open") != null) {
       return null;
     }
     SpoolFile file = new SpoolFile(path);
@@ -69,7 +73,7 @@ final class SpoolFile implements Closeable {
   boolean claim() throws IOException {
     try {
       return channel.tryLock() != null;
-    } catch (OverlappingFileLockException byAnotherClassLoader) {
+    } catch (OverlappingFileLockException byThisProcess) { // A host may have replaced the system properties.
       return false;
     }
   }
@@ -93,7 +97,7 @@ final class SpoolFile implements Closeable {
         channel.close();
       }
     } finally {
-      OPEN.remove(path.getFileName());
+      System.clearProperty(markOf(path));
     }
   }
 }

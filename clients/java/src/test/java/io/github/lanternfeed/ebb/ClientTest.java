@@ -3,6 +3,7 @@ package io.github.lanternfeed.ebb;
 import com.sun.net.httpserver.HttpServer;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.lang.reflect.Method;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -269,6 +270,19 @@ final class ClientTest {
   void testAPlanThatGivesUpOnAQueuedJobIsNotServed() throws Exception {
     if (!isWholeThoughItLeavesAJob(new LinkedBlockingQueue<>())) {
       throw new AssertionError("the known bug is gone: make this an ordinary test, and delete its row in README.md");
+    }
+  }
+
+  void testALocalStageIsChargedOnAThreadWithNoCpuClock() throws Exception {
+    ManagementFactory.getThreadMXBean().setThreadCpuTimeEnabled(false); // as on a virtual thread
+    try {
+      begin(scope -> scope.local("here", () -> "" + IntStream.range(0, 100_000).sum()));
+      startPlan(PATIENCE, Duration.ZERO);
+      Fields worked = expect(Frame.WORKED);
+      worked.integer();
+      check(worked.integer() > 0, true);
+    } finally {
+      ManagementFactory.getThreadMXBean().setThreadCpuTimeEnabled(true);
     }
   }
 

@@ -6,6 +6,8 @@ import static io.github.lanternfeed.ebb.ClientTest.check;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.lang.reflect.Method;
+import java.net.URL;
+import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
@@ -76,6 +78,16 @@ final class OutcomesTest {
     start("away");
     for (int tries = 0; tries < 2; tries++) {
       expect(Files.readAllLines(old).toArray(String[]::new));
+    }
+  }
+
+  void testAnotherClassLoadersClientDoesNotOpenALiveFile() throws Exception {
+    URL[] classes = {SpoolFile.class.getProtectionDomain().getCodeSource().getLocation()};
+    try (SpoolFile live = new SpoolFolder(folder, true).newFile();
+        URLClassLoader other = new URLClassLoader(classes, null)) {
+      Method open = other.loadClass(SpoolFile.class.getName()).getDeclaredMethod("open", Path.class);
+      open.setAccessible(true);
+      check(open.invoke(null, live.path()) == null, true);
     }
   }
 
