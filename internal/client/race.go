@@ -67,11 +67,13 @@ func (r *race[T]) pursueLocked() {
 		if err := r.client.escapes.Admit(a.place.Plan.Name); err != nil {
 			return err
 		}
+		offspring := r.offspringOf(ctx, a)
 		if *value, err = plan(ctx); err == nil {
 			err = whole.moveOn(0)
 		}
 		if err == nil {
 			a.succeed()
+			a.awaitOffspring(offspring)
 		}
 		return err
 	}
@@ -101,7 +103,7 @@ func (r *race[T]) await(baselineDone mono.Time, baselineErr error) (choose.Reaso
 		return choose.Failed, nil
 	}
 	r.mu.Lock()
-	a, maxWait, rationed := r.attempt, r.decision.Wait(baselineDone.Sub(r.start)), r.decision.NeedsRoom()
+	a, maxWait, pastPeak := r.attempt, r.decision.Wait(baselineDone.Sub(r.start)), !r.decision.NeedsRoom()
 	r.mu.Unlock()
 	hold := context.Background()
 	if maxWait > 0 {
@@ -109,11 +111,11 @@ func (r *race[T]) await(baselineDone mono.Time, baselineErr error) (choose.Reaso
 		hold, cancel = context.WithTimeout(hold, maxWait)
 		defer cancel()
 	}
-	giveUp := hold.Done()
+	giveUp, rationed := hold.Done(), true
 	for a != nil {
 		if rationed && (a.ctx.Err() == nil || a.returned.Load() != 0) {
 			var giveBack func()
-			giveUp, giveBack = r.takeRoom(hold, a, baselineDone)
+			giveUp, giveBack = r.takeRoom(hold, a, baselineDone, pastPeak)
 			defer giveBack()
 			rationed = false // A second choice has the same hold.
 		}

@@ -32,7 +32,7 @@ type Use struct {
 
 // SetPortion takes effect at the next prices. It keeps the map.
 func (b *Brain) SetPortion(p Portion) {
-	b.portion, b.traffic.room, b.traffic.countsUntimed = p, int(sampleSize*p.Sample), len(p.Of) > 0
+	b.portion, b.traffic.room = p, int(sampleSize*p.Sample)
 }
 
 // Rate is the requests a second for which the service may want extra work.
@@ -55,6 +55,9 @@ func (b *Brain) clear(now mono.Time, whole []float64, limits market.Limits) {
 	wholeCaps := slices.Clone(limits.Caps)
 	for k, c := range b.caps {
 		limits.Caps[k] *= orWhole(b.portion.Of, Shared{Cap: c.Name})
+	}
+	if len(b.limits.Plans) > 0 {
+		b.learnSkews(whole)
 	}
 	for i, p := range b.plans {
 		if most := b.limitedTo(p); !math.IsInf(most, 1) {

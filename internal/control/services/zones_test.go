@@ -3,9 +3,11 @@ package services
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/knownbug"
 	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/control/advice"
 	"github.com/lanternfeed/ebb/internal/control/cells"
@@ -62,6 +64,45 @@ services: {a: {shares: {model: 70%%}}}`, sharded), "a", "a", "a", "a", "b", "b",
 			}
 		})
 	}
+}
+
+func TestAPlansLimitHoldsInTheZoneOrShardThatHasItsTraffic(t *testing.T) {
+	for _, sharded := range []bool{false, true} {
+		t.Run(fmt.Sprint("sharded=", sharded), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, strings.Replace(twoServices, "opportunistic", fmt.Sprint("opportunistic, sharded: ", sharded), 1), "a", "a", "a", "a")
+			for i, n := range w.tenants {
+				if n.rate = 200; i > 0 {
+					n.rate = 4
+				}
+				if n.zone = fmt.Sprint(i); sharded {
+					n.zone, n.shard = "z", n.zone
+				}
+				at := gatesIn(n.zone, n.zone)
+				at.Shard = n.shard
+				w.reach = append(w.reach, at)
+			}
+			w.scope(limitOf("a", "", 0.2))
+			w.settle(20 * time.Second)
+			if used := w.tenants[0].attempts * cost.Seconds(); used < 0.1 || used > 0.27 {
+				t.Errorf("under a limit of 20%%, the plan uses %.2f of the busy core", used)
+			}
+		})
+	}
+}
+
+// This test is expected to fail. Offers name no zone, so all zones are priced from one sample.
+func TestAZoneIsPricedForItsOwnMixOfRequests(t *testing.T) {
+	slowtest.Sweep(t)
+	t.Parallel()
+	w := newWorld(t, twoServices, "a", "a")
+	for i, n := range w.tenants {
+		n.zone, n.rate, n.unit = fmt.Sprint(i), 200, float64(1+9*i)
+		w.reach = append(w.reach, gatesIn(n.zone, n.zone))
+	}
+	w.settle(30 * time.Second)
+	poor, rich := w.tenants[0].attempts*cost.Seconds(), w.tenants[1].attempts*cost.Seconds()
+	knownbug.Shows(t, poor < rich/2, fmt.Sprintf("of one core each, a zone with low hints asks for %.2f, and one with high hints for %.2f", poor, rich))
 }
 
 func (w *world) advice() []*pb.Advice {

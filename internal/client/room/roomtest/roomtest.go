@@ -15,7 +15,8 @@ import (
 // Rule has the methods of a room.Room.
 type Rule interface {
 	Enter(now, start mono.Time, endpoint string, signs room.Signs) (room.Seat, *room.Hold)
-	Leave(mono.Time, *room.Seat, time.Duration)
+	Leave(mono.Time, *room.Seat, time.Duration) room.Rest
+	Finish(now mono.Time, rest room.Rest, ended bool)
 	Ahead(room.Place)
 	Hold(mono.Time, *room.Hold) bool
 	Unhold(mono.Time, *room.Hold)
@@ -24,14 +25,24 @@ type Rule interface {
 // Service gets requests at random. Its baselines have a median of 20 ms and a p99 of 80 ms.
 type Service struct {
 	PerSecond float64
+	// Paced requests come at even intervals.
+	Paced bool
+	// Callers, unless zero, send all the requests instead. Each waits for its reply, and then for about Pause.
+	Callers int
+	Pause   time.Duration
+	// Stagger is the time between one caller's start and the next's.
+	Stagger time.Duration
+	// SlowerP99 says that its endpoint is allowed one.
+	SlowerP99 bool
 	// Each of its Processes takes Places requests at once. More queue, or are refused if it Sheds.
 	Processes, Places int
 	Sheds             bool
 	Plan              time.Duration
 	// Before is how long a request has its place before the rule sees it.
 	Before time.Duration
-	// Unseen is about how long it keeps its place after the rule has seen it leave.
-	Unseen time.Duration
+	// After is about how long it keeps its place after its call. The rule can see that only if requests have Contexts.
+	After    time.Duration
+	Contexts bool
 	// Other, unless zero, is about how long the requests of a second endpoint take. They are as many, and need no place.
 	Other time.Duration
 }
@@ -42,7 +53,8 @@ type Outcome struct {
 	Refused, Enhanced, Wasted float64
 }
 
-const requests = 50000
+// Where p99 may rise, plans begin gradually over the first warmUp requests, as in a safe start.
+const requests, warmUp = 50000, 500
 
 type event struct {
 	at mono.Time
@@ -58,7 +70,7 @@ type request struct {
 	arrived  mono.Time
 	baseline time.Duration
 	luck     float64
-	unseen   time.Duration
+	after    time.Duration
 }
 
 type run struct {
@@ -69,32 +81,53 @@ type run struct {
 	processes []*process
 	queue     []request
 	times     []time.Duration
+
+	sent          int
+	random, other *rand.Rand
 }
 
 // Run gives each process a new rule. A seed always brings the same requests.
 func (s Service) Run(seed uint64, newRule func() Rule) Outcome {
-	r, random := &run{Service: s}, rand.New(rand.NewPCG(seed, 0))
-	other := rand.New(rand.NewPCG(seed, 1))
+	r := &run{Service: s, random: rand.New(rand.NewPCG(seed, 0)), other: rand.New(rand.NewPCG(seed, 1))}
 	for range s.Processes {
 		r.processes = append(r.processes, &process{Rule: newRule()})
 	}
-	var next mono.Time
-	for range requests {
-		next = next.Add(time.Duration(random.ExpFloat64() / s.PerSecond * 1e9))
+	for i := range s.Callers {
+		r.after(time.Duration(i)*s.Stagger, r.callAgain)
+	}
+	for next := mono.Time(0); s.Callers == 0 && r.sent < requests; r.arrive() {
+		gaps := 1.0
+		if !s.Paced {
+			gaps = r.random.ExpFloat64()
+		}
+		next = next.Add(time.Duration(gaps / s.PerSecond * 1e9))
 		r.advance(next)
-		r.queue = append(r.queue, request{next, time.Duration(20e6 * math.Exp(0.6*random.NormFloat64())), random.Float64(), time.Duration((0.5 + other.Float64()) * float64(s.Unseen))})
-		if p := r.processes[0]; s.Other > 0 {
-			seat := r.enter(p, "other")
-			r.after(time.Duration(random.ExpFloat64()*float64(s.Other)), func() { p.Leave(r.now, &seat, 0) })
-		}
-		if r.accept(); s.Sheds && len(r.queue) > 0 {
-			r.queue, r.Refused = nil, r.Refused+1.0/requests
-		}
 	}
 	r.advance(math.MaxInt64)
 	slices.Sort(r.times)
 	r.P99 = r.times[len(r.times)*99/100]
 	return r.Outcome
+}
+
+func (r *run) callAgain() {
+	const trip = 5 * time.Microsecond
+	r.after(time.Duration((0.5+r.other.Float64())*float64(r.Pause+trip)), func() {
+		if r.sent < requests {
+			r.arrive()
+		}
+	})
+}
+
+func (r *run) arrive() {
+	r.sent++
+	r.queue = append(r.queue, request{r.now, time.Duration(20e6 * math.Exp(0.6*r.random.NormFloat64())), r.random.Float64(), time.Duration((0.5 + r.other.Float64()) * float64(r.After))})
+	if p := r.processes[0]; r.Other > 0 {
+		seat := r.enter(p, "other")
+		r.after(time.Duration(r.random.ExpFloat64()*float64(r.Other)), func() { p.Leave(r.now, &seat, 0) })
+	}
+	if r.accept(); r.Sheds && len(r.queue) > 0 {
+		r.queue, r.Refused = nil, r.Refused+1.0/requests
+	}
 }
 
 func (r *run) advance(to mono.Time) {
@@ -122,7 +155,11 @@ func (r *run) accept() {
 }
 
 func (r *run) enter(p *process, endpoint string) room.Seat {
-	seat, ended := p.Enter(r.now, r.now.Add(-r.Before), endpoint, room.Signs{})
+	var signs room.Signs
+	if r.Contexts {
+		signs.Context = make(chan struct{})
+	}
+	seat, ended := p.Enter(r.now, r.now.Add(-r.Before), endpoint, signs)
 	if ended != nil {
 		r.after(200*time.Microsecond, ended.End) // A reply takes a moment to leave.
 	}
@@ -132,16 +169,23 @@ func (r *run) enter(p *process, endpoint string) room.Seat {
 func (r *run) serve(p *process, q request) {
 	seat := r.enter(p, "home")
 	reply := func() {
-		p.Leave(r.now, &seat, 0)
-		r.after(q.unseen, func() {
+		rest := p.Leave(r.now, &seat, 0)
+		r.after(q.after, func() {
+			if rest.Watched() {
+				p.Finish(r.now, rest, true)
+			}
 			p.open--
 			r.times = append(r.times, r.now.Sub(q.arrived))
-			r.accept()
+			if r.accept(); r.Callers > 0 {
+				r.callAgain()
+			}
 		})
 	}
 	r.after(q.baseline, func() {
 		switch {
-		case q.luck < seat.Crowded:
+		case r.SlowerP99 && seat.Full, !r.SlowerP99 && q.luck < seat.Crowded:
+			reply()
+		case r.SlowerP99 && r.sent < warmUp && q.luck > float64(r.sent)/warmUp:
 			reply()
 		case r.Plan <= q.baseline:
 			p.Ahead(seat.Place)
@@ -154,7 +198,7 @@ func (r *run) serve(p *process, q request) {
 }
 
 func (r *run) hold(p *process, q request, place room.Place, reply func()) {
-	h, over := &room.Hold{Start: r.now.Add(-q.baseline), Place: place}, false
+	h, over := &room.Hold{Start: r.now.Add(-q.baseline), Place: place, PastPeak: r.SlowerP99}, false
 	end := func(as *float64) {
 		if !over {
 			over, *as = true, *as+1.0/requests

@@ -22,6 +22,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 
 /**
  * A running plan, or one part of it. Any thread may use it.
@@ -43,6 +44,7 @@ public final class Scope {
   private final String shard;
   private final Set<Step<?>> unjoined = ConcurrentHashMap.newKeySet();
   private final AtomicInteger httpCalls = new AtomicInteger();
+  private volatile boolean seemedWhole; // when it returned
 
   Scope(Run run, long id, int part, int parts, String shard) {
     this.run = run;
@@ -167,10 +169,12 @@ public final class Scope {
       long work = run.session().nextId();
       run.session().send(workFrame(work, LOCAL_STAGE, stage));
       ThreadMXBean threads = ManagementFactory.getThreadMXBean();
-      long began = threads.getCurrentThreadCpuTime();
+      // A virtual thread has no CPU clock. A stage waits for nothing, so its elapsed time is near that.
+      LongSupplier clock = threads.getCurrentThreadCpuTime() < 0 ? System::nanoTime : threads::getCurrentThreadCpuTime;
+      long began = clock.getAsLong();
       return Run.asPlan(() -> CompletableFuture.completedFuture(compute.call())).whenComplete((v, error) -> {
         LOCAL_CORES.release();
-        long cpu = threads.getCurrentThreadCpuTime() - began;
+        long cpu = clock.getAsLong() - began;
         if (CORES == 1) { // Then it was baseline's core, which the agent rations.
           run.session().send(new Frame(Frame.SPENT, run.id()).integer(cpu));
         }
@@ -199,6 +203,9 @@ public final class Scope {
     CompletableFuture<T> outcome = run.whileWanted();
     Step<T> step = new Step<>(outcome, unjoined);
     unjoined.add(step);
+    if (seemedWhole) {
+      run.stragglers().note();
+    }
     Background.attempt(() -> {
       run.check();
       return work.call();
@@ -223,12 +230,14 @@ public final class Scope {
     BiConsumer<T, Throwable> finish = (value, error) -> {
       keep.accept(value);
       run.blame(error);
+      seemedWhole = error == null && run.error() == null && unjoined.isEmpty() && run.nanosLeft() > 0;
       Frame frame = new Frame(Frame.RETURN, id).integer(unjoined.size()).error(run.error());
       run.session().send(frame.flag(run.nanosLeft() == 0).integer(httpCalls.get()));
       settle(ended, value, error);
     };
     Background.start(() -> Run.asPlan(() -> {
       run.check();
+      run.stragglers().check();
       return CompletableFuture.completedFuture(code.run(this));
     }).whenComplete(finish), noThread -> finish.accept(null, noThread));
     return ended;

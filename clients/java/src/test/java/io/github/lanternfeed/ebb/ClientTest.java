@@ -3,6 +3,7 @@ package io.github.lanternfeed.ebb;
 import com.sun.net.httpserver.HttpServer;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.lang.reflect.Method;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -248,6 +249,41 @@ final class ClientTest {
     }
     Fields returned = expect(Frame.RETURN);
     check(List.of(returned.integer(), returned.integer()), List.of(7L, 1L));
+  }
+
+  /** Runs a plan that hands its scope to a job and returns, and gives whether the agent was told that it is whole. */
+  private boolean isWholeThoughItLeavesAJob(BlockingQueue<Scope> jobs) throws IOException {
+    begin(scope -> "" + jobs.add(scope));
+    startPlan(PATIENCE, Duration.ZERO);
+    Fields returned = expect(Frame.RETURN);
+    return List.of(returned.integer(), returned.integer(), returned.text()).equals(List.of(7L, 0L, ""));
+  }
+
+  void testAPlanWhoseJobHasBegunAStepAfterItsReturnIsNotServedAgain() throws Exception {
+    BlockingQueue<Scope> jobs = new LinkedBlockingQueue<>();
+    isWholeThoughItLeavesAJob(jobs);
+    jobs.take().call("model", "m", EMPTY);
+    check(isWholeThoughItLeavesAJob(jobs), false);
+  }
+
+  /** Is expected to fail: see journal/bugs/bug-java-plan-gives-up-on-its-own-job.md. */
+  void testAPlanThatGivesUpOnAQueuedJobIsNotServed() throws Exception {
+    if (!isWholeThoughItLeavesAJob(new LinkedBlockingQueue<>())) {
+      throw new AssertionError("the known bug is gone: make this an ordinary test, and delete its row in README.md");
+    }
+  }
+
+  void testALocalStageIsChargedOnAThreadWithNoCpuClock() throws Exception {
+    ManagementFactory.getThreadMXBean().setThreadCpuTimeEnabled(false); // as on a virtual thread
+    try {
+      begin(scope -> scope.local("here", () -> "" + IntStream.range(0, 100_000).sum()));
+      startPlan(PATIENCE, Duration.ZERO);
+      Fields worked = expect(Frame.WORKED);
+      worked.integer();
+      check(worked.integer() > 0, true);
+    } finally {
+      ManagementFactory.getThreadMXBean().setThreadCpuTimeEnabled(true);
+    }
   }
 
   void testAPlanThatThrowsOrReturnsNullFails() throws Exception {
