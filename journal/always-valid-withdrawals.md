@@ -38,3 +38,7 @@ One simulated pair of `value-drift` met both checks: 0.011 (at most 0.05) and 10
 
 **Cost.** `BenchmarkObserve` took 426, 455 and 483 ns a record, against 367, 369 and 459 in 0.3, run alternately on a busy machine. The ledger's intake was not measured again.
 The first two trials in the table ran before windows stopped at the last change, which can only remove withdrawals.
+
+## Measured again for 0.5
+
+See `BenchmarkWithdrawals`.

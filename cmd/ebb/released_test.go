@@ -90,8 +90,7 @@ func project(export string, columns []string) (rows []string) {
 
 func (r released) checkRecords(addr string) {
 	export := string(r.read("export.csv"))
-	header, _, _ := strings.Cut(export, "\n")
-	columns := strings.Split(strings.TrimSpace(header), ",")
+	columns := must(csv.NewReader(strings.NewReader(export)).Read())
 	got, want := project(expect(r, 0, "", "ledger", "export", "-", "--server", addr, "--timeout", patience.String()), columns), project(export, columns)
 	if !slices.Equal(got, want) || len(want) != 801 {
 		r.Errorf("exported %d rows, which are not the release's %d", len(got), len(want))
