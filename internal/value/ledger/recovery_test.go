@@ -19,7 +19,8 @@ import (
 func TestALedgerThatIsMadeAnewTakesItsOwnBackupsEstimates(t *testing.T) {
 	t.Parallel()
 	lost, anew, source := newCluster(t, 1), newCluster(t, 1), newSource(1)
-	for minute := range 10 { // It has learned for longer.
+	lost.send(source.entries(20, time.Now())) // It leads once this returns.
+	for minute := range 10 {                  // It has learned for longer.
 		must(lost.hosts[0].node.group.Propose(patient(t), new(block.Block).AppendTo(commandAppend.with(uint64(time.Duration(1+minute)*time.Minute), nil))))
 	}
 	restore := func(madeBy *cluster, age time.Duration) bool {

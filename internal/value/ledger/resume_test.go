@@ -42,6 +42,7 @@ func TestALedgerMadeAnewTakesANewerBackupsEstimatesAfterARestart(t *testing.T) {
 func TestANewLedgersOwnEarlyBackupReplacesNoEstimates(t *testing.T) {
 	t.Parallel()
 	lost, anew, source := newCluster(t, 1), newCluster(t, 1), newSource(1)
+	lost.send(source.entries(20, time.Now().Add(-time.Hour))) // It leads once this returns.
 	for minute := range 30 {
 		must(lost.hosts[0].node.group.Propose(patient(t), new(block.Block).AppendTo(commandAppend.with(uint64(time.Duration(1+minute)*time.Minute), nil))))
 	}
@@ -51,8 +52,6 @@ func TestANewLedgersOwnEarlyBackupReplacesNoEstimates(t *testing.T) {
 	old := edited(lost.backup(), func(part *ebbv1.ScanPart) {
 		if head := part.GetHead(); head != nil {
 			head.FoundedAs = anew.hosts[0].node.Info().FoundedAs
-		} else if end := part.GetEnd(); end != nil {
-			end.Newest = time.Now().Add(-time.Hour).Unix()
 		}
 	})
 	if took, thenOwn := anew.restore(old).EstimatesRestored, anew.restore(own).EstimatesRestored; !took || thenOwn {
