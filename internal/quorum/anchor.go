@@ -156,7 +156,7 @@ func isMountPoint(disk vfs.FS, dir string) bool {
 		return false
 	}
 	above, err := disk.Stat(disk.PathDir(dir))
-	return err == nil && here.DeviceID() != above.DeviceID()
+	return err == nil && (here.DeviceID() != above.DeviceID() || vfs.Root(disk) == vfs.Default && isMountRoot(dir))
 }
 
 // FS returns the node's file system, which refuses every path while Dir leads to another folder than the node's.

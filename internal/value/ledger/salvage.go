@@ -34,9 +34,6 @@ func SalvageFolder(ctx context.Context, cfg Config, successor identity.ID, to *l
 
 func (c *Config) salvage(ctx context.Context, db pebble.Reader, unapplied [][]byte, to *ledgerclient.Client) (*ebbv1.RestoreResponse, error) {
 	left := readScraps(db, c.layout)
-	if _, err := to.Keys(ctx, left.keys(unapplied)...); err != nil {
-		return nil, err
-	}
 	done, err := to.RestoreParts(ctx, func(give func(*ebbv1.ScanPart, *block.Block) error) error {
 		var unsent error
 		send := func(part *ebbv1.ScanPart) error {
@@ -62,6 +59,9 @@ func (c *Config) salvage(ctx context.Context, db pebble.Reader, unapplied [][]by
 		}
 		return (&scanner{store: left.store, send: send}).sendEstimators(pieces)
 	})
+	if err == nil { // Until it has the keys it takes no outcome for the folder's tokens, so none can overtake an earlier one.
+		_, err = to.Keys(ctx, left.keys(unapplied)...)
+	}
 	return done, cmp.Or(err, left.unread)
 }
 

@@ -99,3 +99,31 @@ func TestEverySigningKeyThatCanBeReadIsSalvaged(t *testing.T) {
 		t.Errorf("it took the keys %q, with %v", keys, err)
 	}
 }
+
+// watched is a database that tells of each read of a block.
+type watched struct {
+	pebble.Reader
+	onBlock func()
+}
+
+func (w watched) Get(key []byte) ([]byte, io.Closer, error) {
+	if tableBlocks.holds(key) {
+		w.onBlock()
+	}
+	return w.Reader.Get(key)
+}
+
+func TestAFoldersKeysFollowItsRecords(t *testing.T) {
+	t.Parallel()
+	stray, to := newCluster(t, 1), newCluster(t, 1)
+	stray.send(newSource(1).entries(smallLayout.blockRows, time.Now()))
+	n, keys := stray.hosts[0].node, func() int { return len(must(to.client.Keys(patient(t)))) }
+	var during []int
+	must(0, n.group.View(patient(t), func(ctx context.Context, db pebble.Reader) error {
+		_, err := n.cfg.salvage(ctx, watched{db, func() { during = append(during, keys()) }}, nil, to.client)
+		return err
+	}))
+	if after := keys(); slices.Max(during) > 0 || after != 1 {
+		t.Errorf("it had %v keys while records came, and then %d", during, after)
+	}
+}
