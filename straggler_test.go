@@ -89,6 +89,7 @@ func TestGoroutinesThatEndSoonOrAreALibrarysCostAPlanNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		connection, peer := net.Pipe()
 		defer peer.Close()
+		defer time.Sleep(time.Second) // Only the plan's first run in the process is waited for.
 		got := do(t, ebbtest.Enhanced(t, "better", slowStages{}), func(ctx context.Context) (string, error) {
 			go func() {
 				<-ctx.Done()

@@ -6,14 +6,16 @@
 
 **Cause:** Ebb knew of a goroutine only once it had called.
 
-**Fix:** A plan's first 8 runs in a process have a profiler label, which their goroutines inherit. A result waits while a profile shows such a goroutine in code of the plan's own package. If one is still there after 155 ms, results are withheld for 5 s, in which its call would start the ban. A result whose reply cannot wait is `late`.
+**Fix:** Until a plan's first result in a process, its runs have a profiler label, which their goroutines inherit. A result waits while a profile shows such a goroutine in code of the plan's own package. If one is still there after 155 ms, results are withheld for 5 s, in which its call would start the ban. A result whose reply cannot wait is `late`.
 Goroutines in other packages do not count, since a library starts some for each new connection.
 
 **Tests:** `TestAPlanThatReturnsBeforeItsGoroutineHasCalledIsNotServed`, `TestGoroutinesThatEndSoonOrAreALibrarysCostAPlanNothing` and `TestAPlanWhoseGoroutineNeverCallsIsDoubtedOnce`.
 
 **Also:** Under `testing/synctest`, instants are negative, so a ban that was never set had not yet ended. Every result was withheld there, and `TestAPlanThatAlwaysReturnsJustBeforeItsCallIsNeverServed` passed for that reason alone. The second test above shows it.
 
+**What failed:** Following the first 8 runs in each client. In 20 s of `ebb lab run steady --work timed` on four overloaded cores, that made 385 looks of up to 22 ms. Two whole runs there had 14,975 and 37,324 `starved` requests and harvests of 0.026 and 0.227, where two of an earlier commit had at most one, and 0.419 and 0.519. A sound plan now costs its process one look (`TestASoundPlanCostsItsProcessOneLook`).
+
 **Cost:** One look takes 0.2 ms with 100 goroutines, 1.4 ms with 1,000 and 19 ms with 10,000, and briefly stops the world: `go test -run xx -bench Offspring ./internal/base/extra`. A sound plan that leaves a goroutine running loses 5 s of results, once in each process.
 
-**What remains:** That cost rules out a look for every reply, so a plan that first does it after its eighth run is served until the call is seen. A pool's worker has no label, and [no design sees it](bug-what-the-sdk-cannot-see.md): `TestAPlanThatReturnsBeforeAWorkerHasCalledIsNotServed` is expected to fail.
+**What remains:** That cost rules out a look for every reply, so a plan that first does it after its first run is served until the call is seen. A pool's worker has no label, and [no design sees it](bug-what-the-sdk-cannot-see.md): `TestAPlanThatReturnsBeforeAWorkerHasCalledIsNotServed` is expected to fail.
 A gate's handlers are not followed. Most make no calls, so their goroutines would only be suspected wrongly, and a gate does not know the package of an HTTP handler.

@@ -6,6 +6,7 @@ import (
 	"runtime/pprof"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -20,20 +21,27 @@ const (
 	probation = 5 * time.Second
 )
 
-var runs atomic.Uint64
+var (
+	runs atomic.Uint64
+	// looking is held for each look, and cleared has the Code of each plan that has left no goroutine in one.
+	// They are the process's, since a look delays all of its clients.
+	looking sync.Mutex
+	cleared sync.Map
+)
 
 // Offspring is the goroutines that one run of a plan starts, which inherit a profiler label from it.
-// Finding them takes a profile of every goroutine, so only a plan's first runs have one: see journal/bugs/bug-goroutine-calls-after-the-hold.md.
+// Finding them takes a profile of every goroutine, so a plan is followed only until its first result: see journal/bugs/bug-goroutine-calls-after-the-hold.md.
 type Offspring struct {
+	plan    Code
 	conduct *conduct
 	label   string // as a profile prints it
 	pkg     string // the plan's, as it begins a function's name
 }
 
-// Follow labels the calling goroutine, which is about to run the plan and has ctx's labels. It returns nil once the plan has been followed often enough.
+// Follow labels the calling goroutine, which is about to run the plan and has ctx's labels. It returns nil once the plan has been judged.
 func (s *Stragglers) Follow(ctx context.Context, plan Code) *Offspring {
 	c := s.of(plan)
-	if c.followed.Load() >= trialResults {
+	if c.judged(plan) {
 		return nil
 	}
 	run := strconv.FormatUint(runs.Add(1), 10)
@@ -41,7 +49,12 @@ func (s *Stragglers) Follow(ctx context.Context, plan Code) *Offspring {
 	name := runtime.FuncForPC(plan.Func).Name()
 	name, _, _ = strings.Cut(name, "[") // Type arguments may have paths too.
 	last := strings.LastIndex(name, "/") + 1
-	return &Offspring{conduct: c, label: strconv.Quote(offspringLabel) + ":" + strconv.Quote(run), pkg: name[:last+strings.Index(name[last:], ".")+1]}
+	return &Offspring{plan: plan, conduct: c, label: strconv.Quote(offspringLabel) + ":" + strconv.Quote(run), pkg: name[:last+strings.Index(name[last:], ".")+1]}
+}
+
+func (c *conduct) judged(plan Code) bool {
+	_, isCleared := cleared.Load(plan)
+	return isCleared || c.doubtedUntil.Load() != 0
 }
 
 // Await is for a run that has returned a result. It returns when the goroutines have ended, or the plan is on probation.
@@ -55,15 +68,14 @@ func (o *Offspring) Await() {
 // lingers takes one look, and reports whether another is needed.
 func (o *Offspring) lingers(last bool) bool {
 	c := o.conduct
-	c.looking.Lock()
-	defer c.looking.Unlock()
+	looking.Lock()
+	defer looking.Unlock()
 	switch {
-	case c.followed.Load() >= trialResults:
+	case c.judged(o.plan):
 	case !o.alive():
-		c.followed.Add(1)
+		cleared.Store(o.plan, true)
 	case last:
 		c.doubtedUntil.Store(int64(mono.Now().Add(probation)))
-		c.followed.Store(trialResults)
 	default:
 		return true
 	}

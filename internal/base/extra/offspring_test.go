@@ -40,3 +40,11 @@ func BenchmarkOneLookForOffspring(b *testing.B) {
 		})
 	}
 }
+
+func TestASoundPlanCostsItsProcessOneLook(t *testing.T) {
+	sound := Code{Plan: fmt.Sprint(runs.Add(1)), Func: leaves.Func}
+	new(Stragglers).Follow(t.Context(), sound).Await()
+	if new(Stragglers).Follow(t.Context(), sound) != nil {
+		t.Error("it is followed again")
+	}
+}

@@ -33,10 +33,7 @@ type Code struct {
 }
 
 type conduct struct {
-	watched atomic.Int32
-
-	looking      sync.Mutex // for one Offspring at a time
-	followed     atomic.Int32
+	watched      atomic.Int32
 	doubtedUntil atomic.Int64 // a mono.Time
 
 	mu    sync.Mutex
