@@ -5,8 +5,11 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/knownbug"
 	"github.com/lanternfeed/ebb/internal/base/slowtest"
+	"github.com/lanternfeed/ebb/internal/quorum/raftlog"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -82,4 +85,14 @@ func TestFollows(t *testing.T) {
 			t.Errorf("%s: follows is not %v", name, c.want)
 		}
 	}
+}
+
+// This is expected to fail: journal/bugs/bug-slow-clock-loses-a-rebuild.md.
+func TestARebuildUnderASlowClockOutranksAnEarlierOverride(t *testing.T) {
+	forked := func(cluster uint64, at time.Time) *pb.QuorumStatus {
+		return &pb.QuorumStatus{Cluster: cluster, Leader: "itself", Forks: forkAt(&pb.QuorumIdentity{Cluster: 1}, raftlog.Position{}, at)}
+	}
+	start, slowBy := time.Unix(1e9, 0), time.Hour
+	overridden, rebuilt := forked(2, start), forked(3, start.Add(time.Minute-slowBy))
+	knownbug.Shows(t, statuses{"other": overridden}.superseder(rebuilt) != nil, "the rebuilt node gives way")
 }

@@ -12,4 +12,4 @@
 
 **Cost:** one `stat` for each file that is opened, renamed or removed. Not measured.
 
-**Left:** a mount point is known by its device. So a bind mount within one file system, or any mount on Windows, passes for an empty disk while it is away. That counts as a lost disk, and the old folder is taken up when it returns.
+**Left:** except [on Linux](bug-bind-mount-passes-for-empty-disk.md), a mount point is known by its device. So a bind mount within one file system, or any mount on Windows, passes for an empty disk while it is away. That counts as a lost disk, and the old folder is taken up when it returns.
