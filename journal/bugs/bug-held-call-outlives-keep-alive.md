@@ -21,3 +21,16 @@ With no extra work, 400 calls were then made after rests of 4.985 to 5.010 s:
 
 So a call fails in a window of about 1.5 ms, which the proxy did not widen, and the case's rests fall on both sides of it. Its callers rest together, so several would fail at once.
 That fits the failed run, but the failure did not come again, so it is still not proved. Any delay, a queue in the backend included, moves such a caller's next call.
+
+## HTTP/2
+
+`bench/cases/held-http2-call-idles-out` showed it with hypercorn and httpx: 1 of 5 calls failed in each of two runs. hypercorn closes with no GOAWAY, so the caller could not know that its call had not run.
+The proxy does know, and now sends that GOAWAY itself, and gives the backend no more. Two runs then lost none, and the backend ran each call once. `TestAHeldHTTP2CallWhoseBackendClosesIsLeftForItsCallerToRepeat` shows it.
+
+That leaves callers that do not repeat a refused stream, such as Node. These were rejected by reasoning:
+
+| Design | Why not |
+|---|---|
+| Ping the backend, or send a part of the headers | Go's server counts idleness by open streams, and so does hypercorn. |
+| Send the headers, and hold the body | A server that refuses does so at the headers. |
+| End the hold before any likely timeout | A server that refuses when full would then refuse the call, which is the commoner failure. |

@@ -31,6 +31,8 @@ type calls struct {
 	http1 atomic.Bool
 	// credit is what an HTTP/2 server has added to the connection's window, less the data that it has been sent.
 	credit atomic.Int64
+	// held is the HTTP/2 stream that waits for a slot, or 0. Whoever clears it settles whether it is sent.
+	held atomic.Uint32
 
 	mu sync.Mutex
 	// open is by stream in HTTP/2. HTTP/1's requests are numbered from 1.

@@ -1,6 +1,7 @@
 package conduit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -19,11 +20,12 @@ var errInterrupted = errors.New("the read was interrupted")
 //
 // A hold delays only calls that must wait themselves. The frames that earlier calls need overtake it.
 // Where the protocol does not allow that, the hold ends, and the server deals with the call.
-func (c *calls) holdStream(t *tap, id uint32) {
+func (c *calls) holdStream(t *tap, id uint32) error {
 	k := c.begin(id, ordinary)
 	if !k.slot.MustWait() {
-		return
+		return nil
 	}
+	c.held.Store(id)
 	k.Asked()
 	held, release := context.WithCancel(c.ctx)
 	var waiting sync.WaitGroup
@@ -34,7 +36,21 @@ func (c *calls) holdStream(t *tap, id uint32) {
 		t.readErr = nil
 	}
 	release()
-	waiting.Wait()
+	if waiting.Wait(); c.held.Swap(0) == id {
+		return nil
+	}
+	// Its caller will repeat it, so the backend must get no more.
+	t.buf = t.buf[:t.parsed]
+	_, err := io.Copy(io.Discard, &t.from)
+	return cmp.Or(err, io.EOF)
+}
+
+// refuseHeld is for when the backend has closed the connection between two frames, as one does that finds it idle.
+// It tells the caller that a held call and those after it have not been run, so that they are repeated elsewhere.
+func (c *calls) refuseHeld(t *tap) {
+	if id := c.held.Swap(0); id != 0 && t.writeErr == nil {
+		t.writeErr = http2.NewFramer(t.to, nil).WriteGoAway(max(id, 2)-2, http2.ErrCodeNo, nil)
+	}
 }
 
 // passEarlierCalls reads on behind the held stream. It returns when a read fails, or the hold would delay another call.

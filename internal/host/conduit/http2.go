@@ -2,6 +2,8 @@ package conduit
 
 import (
 	"encoding/binary"
+	"errors"
+	"io"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
@@ -65,7 +67,9 @@ func (c *calls) http2Requests(t *tap) (err error) {
 		if f.Type == http2.FrameHeaders {
 			if f.StreamID > newest {
 				newest = f.StreamID
-				c.holdStream(t, newest)
+				if err := c.holdStream(t, newest); err != nil {
+					return err
+				}
 			}
 			err = headers.pass(t, f)
 		} else {
@@ -91,8 +95,11 @@ func (c *calls) passed(f http2.FrameHeader) {
 }
 
 func (c *calls) http2Responses(t *tap) error {
-	for refusals := newRefusals(); ; {
+	for refusals, served := newRefusals(), uint32(streamIDMask); ; {
 		f, err := peekFrameHeader(t, 0)
+		if errors.Is(err, io.EOF) && t.parsed == len(t.buf) && served >= c.held.Load() {
+			c.refuseHeld(t)
+		}
 		if err != nil {
 			return err
 		}
@@ -105,6 +112,7 @@ func (c *calls) http2Responses(t *tap) error {
 				return err
 			}
 			if n := binary.BigEndian.Uint32(b[frameHeaderSize:]) & streamIDMask; f.Type == http2.FrameGoAway {
+				served = n
 				c.dropAbove(n)
 			} else {
 				c.credit.Add(int64(n))
