@@ -4,6 +4,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -119,8 +120,8 @@ func variedHTTP(http2 bool) variedCall {
 				r.Header[name] = variedHeaders[name]
 			}
 		}
-		if rnd.IntN(2) == 0 && r.Host == "" {
-			r.Header.Set("Origin", "http://"+addr)
+		if rnd.IntN(2) == 0 && r.Host != "kids.shop.example" { // With a name, an Origin on loopback may be a page's, by DNS rebinding.
+			r.Header.Set("Origin", "http://"+cmp.Or(r.Host, addr))
 		}
 		if rnd.IntN(3) == 0 && r.ContentLength > 0 {
 			r.ContentLength, r.Trailer = -1, oneOf(rnd, nil, http.Header{"Sum": {"7"}})

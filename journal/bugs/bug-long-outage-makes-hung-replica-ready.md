@@ -8,6 +8,9 @@
 
 **Fix:** Once a warm-up has failed, a later one that hangs counts as a failure too, and that failure stands for as long as the call hangs.
 
-**Limit:** During the outage itself the replica is still ready after a minute. With no lease the proxy may send no warm-up, so it cannot tell a model that hangs from one that has loaded since. Staying unready would let Ebb's outage keep healthy replicas from baseline.
+**A second fix:** A replica with no baseline stays unready after a hung warm-up until one passes, since its readiness guards only a roll-out.
 
-**Test:** `TestAHungReplicaIsUnreadyAgainAfterALongOutage`. `TestAReplicaWhoseWarmUpHungStaysUnreadyThroughALongOutage` shows the limit, and is expected to fail.
+**Left:** During the outage itself a backend that serves baseline is still ready after a minute. With no lease the proxy may send no warm-up, so it cannot tell a model that hangs from one that has loaded since. Staying unready would let Ebb's outage keep healthy replicas from baseline.
+To keep the last warm-up call open would show a model that answers late, but a server that dropped the call while it loaded would still look hung.
+
+**Test:** `TestAHungReplicaIsUnreadyAgainAfterALongOutage`. `TestAReplicaWhoseWarmUpHungStaysUnreadyThroughALongOutage` is of the second fix. `TestASharedBackendWhoseWarmUpHungStaysUnreadyThroughALongOutage` shows what is left, and is expected to fail.

@@ -14,6 +14,8 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/host/conduit"
+
+	"github.com/lanternfeed/ebb/internal/base/knownbug"
 )
 
 // Only the first request is held until the close, so the others race with it. The front must serve all that a direct caller is served.
@@ -217,4 +219,28 @@ func TestAReloadBetweenADialAndItsAcceptCountsAsOneBeforeTheDial(t *testing.T) {
 	if want := [2]fate{{false, 1}, {true, 1}}; direct != want || through != want {
 		t.Errorf("%+v, and directly %+v", through, direct)
 	}
+}
+
+// This test is expected to fail: see journal/bugs/bug-hold-meets-a-short-idle-timeout.md.
+func TestAHoldTakesNoRequestAcrossAnUnstatedTimeoutUnderASecond(t *testing.T) {
+	const timeout = 50 * time.Millisecond
+	t.Parallel()
+	_, addr := startFront(t, serveTCP(t, func(server *net.TCPConn) {
+		var answered time.Time
+		for in := bufio.NewReader(server); ; {
+			if _, err := http.ReadRequest(in); err != nil || !answered.IsZero() && time.Since(answered) > timeout {
+				return // Its close crosses the request.
+			}
+			answered = time.Now()
+			_, _ = io.WriteString(server, lightAnswer)
+		}
+	}), holding(t, 6*timeout, stuck))
+	began := time.Now()
+	w := caller(t, addr).send(emptyPost)
+	w.wantKept(t, "light")
+	got, _ := io.ReadAll(w.send(closing(order)).caller)
+	if len(got) > 0 && time.Since(began) > time.Second-idleSlack {
+		t.Skip("the machine stalled until the front left the connection anyway")
+	}
+	knownbug.Shows(t, len(got) == 0, "the front takes no timeout to be under a second")
 }

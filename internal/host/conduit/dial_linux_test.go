@@ -3,12 +3,16 @@ package conduit
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"syscall"
 	"testing"
+	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/knownbug"
 	"github.com/lanternfeed/ebb/transport"
 )
 
@@ -85,4 +89,22 @@ func TestALargeRequestIsPassedOnAfterAFullQueueOnlyIfItsCallerHasStayed(t *testi
 			}
 		})
 	}
+}
+
+// This test is expected to fail: see journal/limits-of-a-sidecar.md.
+func TestACallerThatClosesOnlyItsSendingHalfOutlastsAFullListenQueue(t *testing.T) {
+	backend := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer backend.Close()
+	_ = must(backend.(*net.TCPListener).SyscallConn()).Control(func(fd uintptr) { _ = syscall.Listen(int(fd), 0) })
+	filler := must(net.Dial("tcp", backend.Addr().String()))
+	defer filler.Close()
+
+	_, l := start(t, backend.Addr().String())
+	caller := must(net.Dial("tcp", l.Addr().String()))
+	defer caller.Close()
+	fmt.Fprint(caller, get)
+	_ = caller.(*net.TCPConn).CloseWrite()
+	_ = caller.SetReadDeadline(time.Now().Add(30 * time.Second))
+	_, err := io.ReadAll(caller)
+	knownbug.Shows(t, !errors.Is(err, os.ErrDeadlineExceeded), "it sends the same FIN as a caller that has left")
 }

@@ -1,18 +1,37 @@
 package proxy
 
 import (
+	"context"
 	"testing"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/knownbug"
 )
 
-// This test is expected to fail: see journal/bugs/bug-long-outage-makes-hung-replica-ready.md.
-func TestAReplicaWhoseWarmUpHungStaysUnreadyThroughALongOutage(t *testing.T) {
-	p, h := hangingProxy(t, 3)
+// isReadyAfterALongOutage has a first warm-up hang, and then no lease for longer than its failure stands.
+func isReadyAfterALongOutage(t *testing.T, adjust func(*Config)) bool {
+	p, h := hangingProxy(t, 0, adjust)
 	defer close(h.answer)
 	w := p.watcher
-	w.alive, w.failed = true, time.Now().Add(-2*failureStands)
-	w.excuse(false) // as a warm-up does that has no lease
-	knownbug.Shows(t, p.Ready(), "with no lease, no call may ask whether the model has loaded since")
+	w.alive, w.spoil = true, func() {}
+	if w.warmUp(t.Context()); p.Ready() {
+		t.Fatal("its warm-up has hung, and it is ready at once")
+	}
+	p.cfg.Gate.Relays, w.failed = []string{"127.0.0.1:1"}, w.failed.Add(-2*failureStands)
+	once, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+	defer cancel()
+	_ = p.warmUp(once)
+	return p.Ready()
+}
+
+func TestAReplicaWhoseWarmUpHungStaysUnreadyThroughALongOutage(t *testing.T) {
+	if isReadyAfterALongOutage(t, func(*Config) {}) {
+		t.Error("it is ready")
+	}
+}
+
+// This test is expected to fail: see journal/bugs/bug-long-outage-makes-hung-replica-ready.md.
+func TestASharedBackendWhoseWarmUpHungStaysUnreadyThroughALongOutage(t *testing.T) {
+	ready := isReadyAfterALongOutage(t, func(cfg *Config) { cfg.Baseline = "127.0.0.1:0" })
+	knownbug.Shows(t, ready, "with no lease, no call may ask whether the model has loaded since")
 }

@@ -57,7 +57,8 @@ func (p *Proxy) warmUp(ctx context.Context) error {
 		width := min(left, p.room())
 		if width <= 0 {
 			if p.isBarred() || int(p.hung.Load()) >= p.cfg.Gate.Slots-p.cfg.Gate.KeepFree { // Either may last for good.
-				p.watcher.excuse(p.hung.Load() > 0)
+				// Only for baseline's sake is a model that has hung given the benefit of the doubt.
+				p.watcher.excuse(p.hung.Load() > 0 || !p.isShared() && p.watcher.hungLast())
 			}
 			p.warming.Add(-1)
 			wait.Sleep(ctx, probeEvery)

@@ -54,6 +54,8 @@ type watcher struct {
 	// failed is when a warm-up last failed. It stays zero if the excuse came first, or a wrong
 	// --warmup would take a whole fleet from baseline at the end of a stop.
 	failed time.Time
+	// unanswered is whether that failure was a call with no answer.
+	unanswered bool
 	// spoil is set during a warm-up, and keeps it from counting.
 	spoil context.CancelFunc
 }
@@ -88,7 +90,7 @@ func (w *watcher) examine(ctx context.Context) {
 	w.change(0, func() {
 		switch w.alive = err == nil; {
 		case err != nil:
-			w.warmed = w.warmed && timedOut
+			w.warmed, w.unanswered = w.warmed && timedOut, w.unanswered && timedOut
 			w.condemnLocked(err)
 		case !w.healthy && w.spoil == nil:
 			var warming context.Context
@@ -107,11 +109,11 @@ func (w *watcher) warmUp(ctx context.Context) {
 		case err != nil:
 			w.condemnLocked(err)
 			if !w.failed.IsZero() || !w.excused && !errors.Is(err, errHeld) {
-				w.excused, w.failed = false, time.Now()
+				w.excused, w.failed, w.unanswered = false, time.Now(), errors.Is(err, errHung)
 			}
 		default:
 			w.log.Info("the backend is ready")
-			w.healthy, w.warmed, w.complaint = true, true, ""
+			w.healthy, w.warmed, w.unanswered, w.complaint = true, true, false, ""
 		}
 		w.spoil()
 		w.spoil = nil
@@ -122,6 +124,13 @@ func (w *watcher) warmUp(ctx context.Context) {
 // A failure stands for as long as a call hangs, since the model cannot have loaded meanwhile.
 func (w *watcher) excuse(hanging bool) {
 	w.change(0, func() { w.excused = w.failed.IsZero() || !hanging && time.Since(w.failed) > failureStands })
+}
+
+// hungLast reports whether a warm-up has hung, and since then none has passed, nor can the backend have restarted.
+func (w *watcher) hungLast() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.unanswered
 }
 
 // suspect asks for a probe now.
