@@ -19,3 +19,21 @@ These had lost theirs. The tests that remain were not each run against their old
 | [A large call ran after its caller left](bugs/bug-large-call-runs-after-caller-left.md) | `TestACallerThatLeavesAFullListenQueueIsDropped` (widened) |
 
 The check found a third bug that had come back. After a refusal, only a request off the routes avoided the connection that the backend might be closing. Now every request does that a caller would not repeat by itself, which is all but `GET` and `HEAD`.
+
+## The proxy's readiness
+
+A second check looked for files whose tests open no socket. These had only tests against a stand-in for the backend. Each new one runs a proxy before an HTTP server, and was seen to fail with its fix cut out.
+
+| Bug | Test in `internal/host/proxy` |
+|---|---|
+| [A hung first warm-up](bugs/bug-hung-warmup-never-ready.md) | `TestABackendThatDropsCallsWhileItLoadsGetsExtraWork` |
+| [A restarted backend lost its slots](bugs/bug-restarted-backend-loses-slots.md) | `TestAReplicaThatDropsCallsAtItsSecondStartGetsExtraWorkAgain` |
+| [Hung warm-ups kept baseline away](bugs/bug-keep-free-hung-warm-up-never-ready.md), and [after one baseline call](bugs/bug-one-baseline-call-never-ready.md) | `TestWarmUpsThatHangKeepNoBaselineAway` |
+| [A warm-up stopped the probes](bugs/bug-proxy-warmup-stops-probes.md) | `TestAFailedHealthCheckIsSeenDuringAWarmUp` |
+| A gap in the lease made [a broken](bugs/bug-lease-gap-makes-broken-replica-ready.md) or [a hung](bugs/bug-lease-gap-makes-hung-replica-ready.md) replica ready | `TestABackendThatFailsItsWarmUpsIsNotReadyOnceNoneCanRun`, which bars warm-ups by the local switch |
+| [A resume undid SIGTERM](bugs/bug-proxy-resume-undoes-sigterm.md) | `TestAProxyThatIsLeavingIsNotResumed` |
+
+These still have tests of their logic alone:
+
+- Their symptoms take a minute, or thousands of calls: [a long outage](bugs/bug-long-outage-makes-hung-replica-ready.md), [many plans](bugs/bug-many-plans-blind-the-proxy.md), [one stall](bugs/bug-one-stall-ends-extra-work-for-long.md) and [idle streams](bugs/bug-idle-streams-end-extra-work.md).
+- Others: [a long token](bugs/bug-long-token-takes-head-past-nginx.md), [a GOAWAY split from its answer by TLS](bugs/bug-tls-record-splits-goaway-from-answer.md) and [a stop beside a hung call](bugs/bug-stop-leaves-hung-call-running.md).
