@@ -114,6 +114,7 @@ One file for each design decision: the problem, what was tried, and what failed.
 - [Damaged files, full disks and thin rosters](damaged-and-full-disks.md)
 - [A segment-file Raft log, and pebble behind a guard](raft-log-and-disk-errors.md)
 - [Limits of replication that no fix removes](limits-of-replication.md)
+- [Limits of records and value that stay in 0.5](limits-of-records-and-value-in-0.5.md)
 - [Limits of leases and stops that no design removes](limits-of-leases.md)
 - [How the ledger stores a million records a second](ledger-layout.md)
 - [Reports from hourly tallies](hourly-tallies.md)

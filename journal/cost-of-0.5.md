@@ -53,6 +53,21 @@ The same command, with 8d8512fb and 457bf231 in turn, on such a VM whose host wa
 
 So the fixes cost `steady` 0.025 of harvest at the median, and 0.013 to 0.037 in single runs. Run 2 of 0.5 missed the scenario's target of 0.65.
 
+`wide-store`, likewise, with 8d8512fb and eb54c8d8. The host was busy for most runs. No request failed.
+
+| Run | Version | Latency | Harvest, latency ignored | Seconds that CPUs waited for the host |
+|---|---|---|---|---|
+| Warm-up | 0.4 | Cannot be judged | 0.036 | 443 |
+| Warm-up | 0.5 | Cannot be judged | 0.004 | 524 |
+| 1 | 0.4 | Inconclusive: 1.39% over the limit | 0.087 | 284 |
+| 1 | 0.5 | **Broken**: 1.66%, from 2 to 7 s | 0.050 | 126 |
+| 2 | 0.4 | **Broken**: 2.30%, from 105 to 110 s | 0.209 | 85 |
+| 2 | 0.5 | Inconclusive: 1.17%, from 6 to 11 s | 0.348 | 1 |
+| 3 | 0.4 | Holds: worst window 1.072 | 0.440 | 2 |
+| 3 | 0.5 | Holds: worst window 1.086 | 0.412 | 67 |
+
+So `wide-store` is not shown to keep its promise. Both of 0.5's bad windows were at the start, when that commit took many profiles of its goroutines, which it has since stopped doing. That is a guess at the cause.
+
 ## Each call, and the ledger's throughput
 
 8d8512fb and 511f6273 ran in turn on a 32-core AMD EPYC VM, once to warm up and then three times each. Its host was busy during the first of the three, for both. Each entry gives all three runs.
