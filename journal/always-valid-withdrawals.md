@@ -41,4 +41,16 @@ The first two trials in the table ran before windows stopped at the last change,
 
 ## Measured again for 0.5
 
-See `BenchmarkWithdrawals`.
+The same command, after verdicts came to weigh the served replies. "Crowded" is [the least detail](bugs/bug-guardrails-overrun-ledgers-memory.md) that a cell keeps, as among thousands.
+
+| Trial | Usual | Crowded |
+|---|---|---|
+| `helpful-hour`: withdrawn | 0 of 70 | 0 of 10 |
+| `harmless-day`: withdrawn | 0 of 30 | 0 of 100 |
+| `skewed-day`: withdrawn | 0 of 50 | Not run |
+| `loses-a-fifth`: median time to catch, of 30 | 40 s | 40 s |
+| `loses-later` | 80 s | 96 s |
+
+A run of 100 usual `harmless-day`s was cut off by its time limit, with no result. No withdrawal in the 80 usual days agrees with 2% a day, but alone shows only that the rate is under about 4%.
+`go run -C bench ./estimators shipped 'shipped, missing is zero'` stops harm in a median of 16 and 46 s, as before. The worst runs took 43 and 136 s.
+All of these treat a fixed share of requests. Where most are only explored, [proof takes longer](bugs/bug-targeted-plan-escapes-guardrail.md).

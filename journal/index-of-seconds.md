@@ -13,7 +13,7 @@ A run has sums for each second that has many rows in it, and copies of the other
 A reader checks that runs and unthinned blocks cover every block once, and otherwise reads the records as before. Kills, old folders and old members need no code of their own.
 An hour that a late change of version has spoilt is now made again from this index too.
 
-`TestAReportFromAnySecondReadsNoRecord` passes once its ledger is indexed. Its traffic is so thin that the index holds only copies, so it shows that no block is read, and not that no row is.
+`TestAReportFromAnySecondReadsNoRecord` passes once its ledger is indexed. Its traffic is so thin that the index holds only copies, so it shows that no block is read, and not that no row is. It is now `TestAReportFromAnySecondReadsNoBlock`, and `TestTheIndexOfBusySecondsHoldsNoCopiedRow` counts the copies.
 No design does better there: the difference between two seconds' reports is a single request. `TestBusySecondsAreIndexedAsSumsAndKept` shows that a busy second's entry does not grow with its rows.
 
 ## Measurements

@@ -258,3 +258,30 @@ func TestAPeriodOfBusySecondsEndsExactly(t *testing.T) {
 	b.applyAll(b.nextRun(t, historyStart))
 	b.requireAsScanned(t, b.scan(t), historyStart+1, historyStart+3)
 }
+
+func TestTheIndexOfBusySecondsHoldsNoCopiedRow(t *testing.T) {
+	t.Parallel()
+	copied := func(n int) (rows int) {
+		b := bareWith(t, slices.Concat(requests(1, n)))
+		b.apply(commandClose.with(0, nil))
+		b.applyAll(b.nextRun(t, historyStart))
+		runs := must(readRuns(b.db))
+		for _, r := range runs {
+			for part := must(r.part(b.db, fine.number(historyStart))); len(part) > 0; {
+				var second, rollouts, body []byte
+				var copies block.Block
+				if part = must(cutSections(part, &second, &rollouts, &body)); len(second) == 0 {
+					must(0, copies.Decode(body))
+				}
+				rows += len(copies.Rows)
+			}
+		}
+		if len(runs) == 0 {
+			t.Fatal("nothing was indexed")
+		}
+		return rows
+	}
+	if busy, thin := copied(16_000), copied(1); busy > 0 || thin == 0 {
+		t.Errorf("a report would read %d rows of a busy second, and %d of a thin one", busy, thin)
+	}
+}

@@ -338,7 +338,7 @@ func requests(source uint64, n int) (notices, outcomes []uplift.Record) {
 	return notices, outcomes
 }
 
-func TestAReportFromAnySecondReadsNoRecord(t *testing.T) {
+func TestAReportFromAnySecondReadsNoBlock(t *testing.T) {
 	t.Parallel()
 	if read := finelyTallied(t).rowsRead(t, historyStart+3001, endOfTime); read > 0 {
 		t.Errorf("it read %d", read)
