@@ -22,7 +22,7 @@
 | The budget, and estimators saved apart | 950 | |
 | Less garbage | 808 | |
 | Pieces of 128 KiB | 652 | 1,052 |
-| No whole copies | About 600 | 1,008 |
+| No whole copies | 629 | 1,008 |
 
 **A wrong guess:** that the last step would bring the long run under 800 MiB. Its peak is now a checkpoint's batch, which grows by doubling, beside a round of tallies.
 
