@@ -30,7 +30,7 @@ Leaving a larger share of the timeout moves the bound and costs harvest, and onl
 
 A process that ends must end its connections. HTTP/2 has two ways: a close, which fails every open call, and GOAWAY. At any GOAWAY, nghttp2 fails the calls that its
 application has made and that it has yet to write. The server has seen no byte of such a call, so no timing avoids it. The protocol's remedy is that the client repeats the call, which gRPC does and Node does not.
-The front [avoids the calls that answers set off](bugs/bug-drain-loses-node-http2-calls.md#warning-node-ahead-of-its-answers), which leaves those of timers.
+[Node's own server loses as many](bugs/bug-drain-loses-node-http2-calls.md): 15 or 16 drains in 25, against the front's 16 and 18. Telling the libraries apart by their settings [was tried, and undone](bugs/bug-drain-loses-node-http2-calls.md#warning-node-ahead-of-its-answers).
 
 | Design | Why not |
 |---|---|

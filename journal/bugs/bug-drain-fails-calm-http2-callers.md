@@ -13,6 +13,6 @@
 
 - **Why two pings:** httpx can read the first along with its last answer, and reply to it.
 - **Tests:** `TestADrainFailsNoCallOfACallerThatReadsNothingWhileIdle` and `TestAnIdleCallerThatRepliesToThePingIsWarnedInTime` in `internal/client/front`.
-- **Left then,** and [since fixed](bug-drain-loses-node-http2-calls.md#warning-node-ahead-of-its-answers): Node failed a call that it makes, after an idle second, in the turn of its event loop that reads the GOAWAY. No server can see that call, and a close would fail it too. It never reached the backend, so it is safe to retry. `bench/cases/drain-crosses-idle-node-call` showed it.
-- **Also left then,** found by the next tester: Node runs an answer's continuation before it reads the GOAWAY behind it, so a call made there fails, for 10 of 10 callers, as it did before. With the GOAWAY ahead of the answer, Node lost none, and 10 of 10 httpx callers lost a call that the backend had run. No order suits both. `bench/cases/drain-fails-back-to-back-node-call` showed it.
+- **Left:** Node still fails a call that it makes, after an idle second, in the turn of its event loop that reads the GOAWAY. No server can see that call, and a close would fail it too. It never reached the backend, so it is safe to retry. `bench/cases/drain-crosses-idle-node-call` is expected to fail.
+- **Also left,** found by the next tester: Node runs an answer's continuation before it reads the GOAWAY behind it, so a call made there fails, for 10 of 10 callers, as it did before. With the GOAWAY ahead of the answer, Node lost none, and 10 of 10 httpx callers lost a call that the backend had run. No order suits both. `bench/cases/drain-fails-back-to-back-node-call` is expected to fail.
 - **Cost:** An idle caller that is not gRPC moves a second later.

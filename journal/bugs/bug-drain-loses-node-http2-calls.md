@@ -7,7 +7,7 @@
 - **That did not hold on a busy machine:** With three runs on three cores, 32 of 45 drains lost calls. A caller that is short of CPU has all its answers and has yet to write its next calls, which looks like a lull.
   So for those 10 s, a caller that has had two calls open within a second has no lull. It gets the GOAWAY at its first one after that, or after 15 s. The same runs then lost none in 45 drains.
 - **Tests:** `TestADrainSendsABusyCallerAwayAtItsFirstLullOrAtLast` and `TestADrainTakesNoGapBetweenOverlappingCallsForALull` in `internal/client/front`.
-- **Left then:** A caller that is still busy then can lose calls, and any can make one that crosses its GOAWAY. `bench/cases/drain-loses-busy-http2-calls` showed it.
+- **Left:** A caller that is still busy then can lose calls, and any can make one that crosses its GOAWAY. `bench/cases/drain-loses-busy-http2-calls` is expected to fail.
   HTTP/2 has no other way to end a connection, and a reset would lose all of its calls. Node's own server does no better (25 drains each, side by side on three cores):
 
   | Who ends the connection | Drains that lost calls |
@@ -20,6 +20,8 @@
 - **Cost:** a busy caller moves up to 15 s later.
 
 ## Warning Node ahead of its answers
+
+**This was built and undone.** The code is `bench/patches/warn-node-ahead.patch`. A tester, which is a model, found that undici, the library behind Node's `fetch`, states the same settings as `node:http2` and fails its open calls at any GOAWAY. With this design, 24 of 24 of its connections lost a call that the backend had run, against none before. That is worse than losing calls that were never sent. What follows describes the design as it was.
 
 Node makes calls as it reads answers, so behind an answer is its worst moment, and it is httpx's only good one. The two are now told apart: Python's h2 and the JDK state a frame size in their first settings, and Node does not.
 A caller that states none is warned while it has a call open. Its answers are kept back until it has replied to three pings, 5 ms apart, with no new call. The GOAWAY then goes first. If it is idle, it has 5 s to make that call.

@@ -115,11 +115,11 @@ type frameWriter struct {
 	encoder *hpack.Encoder
 	encoded bytes.Buffer
 
-	inLine        atomic.Bool
-	sending       sync.Mutex
-	to            net.Conn
-	spare         *bytes.Buffer
-	begun, broken bool
+	inLine  atomic.Bool
+	sending sync.Mutex
+	to      net.Conn
+	spare   *bytes.Buffer
+	broken  bool
 }
 
 func newFrameWriter(to net.Conn, mu *sync.Mutex) *frameWriter {
@@ -137,11 +137,6 @@ func (w *frameWriter) Write(p []byte) (int, error) { return w.pending.Write(p) }
 func (w *frameWriter) flush() {
 	w.sending.Lock()
 	defer w.sending.Unlock()
-	w.flushLocked()
-}
-
-// flushLocked needs sending.
-func (w *frameWriter) flushLocked() {
 	w.inLine.Store(false)
 	w.mu.Lock()
 	w.pending, w.spare = w.spare, w.pending
@@ -151,7 +146,7 @@ func (w *frameWriter) flushLocked() {
 	for _, part := range [][]byte{w.spare.Bytes()[:cut], w.spare.Bytes()[cut:]} {
 		if len(part) > 0 && !w.broken {
 			_, err := w.to.Write(part)
-			w.begun, w.broken = true, err != nil
+			w.broken = err != nil
 		}
 	}
 	if w.spare.Reset(); w.spare.Cap() > 2*mostAhead {

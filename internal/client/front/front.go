@@ -58,8 +58,6 @@ type Front struct {
 	// silentFor is how long an idle one that replies to no ping is given to call again, and awaited counts those.
 	silentFor time.Duration
 	awaited   atomic.Int64
-	// hushFor is the longest that a caller's answers wait for its GOAWAY.
-	hushFor time.Duration
 	// grantWithin is how long a request waits for the answer to an upgrade ahead of it.
 	grantWithin time.Duration
 	roundTrip   func(caller net.Conn) time.Duration
@@ -79,7 +77,7 @@ func New(cfg Config) *Front {
 	f := &Front{Config: cfg, roundTrip: conduit.RoundTrip}
 	f.backends = backends{addr: cfg.Backend, connect: (*visitor).connectTo, idle: map[*visitor]*backendConn{}}
 	f.idlers = idlers{backends: &f.backends, limit: int(min(transport.OpenFiles()/4, mostOrphans))}
-	f.silentFor, f.hushFor, f.grantWithin = keepAlive, longestHush, slowGrant
+	f.silentFor, f.grantWithin = keepAlive, slowGrant
 	f.lull.Store(int64(longestLull))
 	f.ctx, f.cancel = context.WithCancel(context.Background())
 	f.draining, f.drain = context.WithCancel(context.Background())

@@ -26,7 +26,7 @@ type urgency int
 const (
 	staying urgency = iota
 	ifIdle          // it has no call open, and is not busy
-	atALull         // it has no call open, or is warned ahead
+	atALull         // it has no call open
 	atOnce
 )
 
@@ -41,7 +41,7 @@ func (h *http2Pair) seeOff() {
 	h.act(func() {
 		// Right behind an answer, a GOAWAY crosses no call of a caller that makes one at a time. So that is awaited first.
 		h.urgency, h.rested = ifIdle, time.AfterFunc(busyFor, func() { urge(ifIdle) })
-		if h.carriesGRPC || h.warnsAhead() && len(h.streams) > 0 {
+		if h.carriesGRPC {
 			h.sendAway()
 		}
 	})
@@ -54,9 +54,6 @@ func (h *http2Pair) seeOff() {
 	case <-h.silent:
 		return
 	}
-	if h.hushing {
-		h.warnHushed()
-	}
 	select {
 	case <-time.After(leaveWithin):
 		h.act(h.dismiss)
@@ -66,7 +63,7 @@ func (h *http2Pair) seeOff() {
 
 // sound is sendAway for when no answer is leaving. Some callers read nothing while idle, and fail their next call if
 // they then find only a warning. So an idle one is pinged, and warned at its reply or behind its next answer.
-// If it stays silent for keepAlive, both GOAWAYs go together. One that is warned ahead is only given that time to call.
+// If it stays silent for keepAlive, both GOAWAYs go together.
 func (h *http2Pair) sound() {
 	if h.carriesGRPC || len(h.streams) > 0 {
 		h.sendAway()
@@ -75,9 +72,7 @@ func (h *http2Pair) sound() {
 	if h.silence != nil || !h.isDue() {
 		return
 	}
-	if !h.warnsAhead() {
-		_ = h.toCaller.WritePing(false, firstPing)
-	}
+	_ = h.toCaller.WritePing(false, firstPing)
 	newest := h.newest
 	h.awaited.Add(1)
 	h.silence = time.AfterFunc(max(leaveWithin, min(h.silentFor, time.Duration(h.lull.Load())/2)), func() {
@@ -86,9 +81,8 @@ func (h *http2Pair) sound() {
 			if h.silence = nil; h.newest != newest {
 				h.sound()
 			} else if h.isDue() {
-				if h.sendAway(); !h.warnsAhead() {
-					h.dismiss()
-				}
+				h.sendAway()
+				h.dismiss()
 			}
 		})
 	})
@@ -97,8 +91,6 @@ func (h *http2Pair) sound() {
 // takeReply reports whether a ping is the reply to one of sound's, and acts on it.
 func (h *http2Pair) takeReply(f *http2.PingFrame) bool {
 	switch {
-	case f.IsAck() && f.Data == hushPing:
-		h.replied.Raise()
 	case !f.IsAck() || f.Data != firstPing && f.Data != secondPing:
 		return false
 	case f.Data == secondPing:
@@ -112,10 +104,8 @@ func (h *http2Pair) takeReply(f *http2.PingFrame) bool {
 // sendAway asks a caller that should leave to open no more streams here. Those on their way are still served.
 func (h *http2Pair) sendAway() {
 	if h.isDue() {
-		if h.hushing = h.warnsAhead() && len(h.streams) > 0; !h.hushing {
-			h.toCaller.tie() // httpx reads no record past its answer's last.
-			_ = h.toCaller.WriteGoAway(h.served, http2.ErrCodeNo, nil)
-		}
+		h.toCaller.tie() // httpx reads no record past its answer's last.
+		_ = h.toCaller.WriteGoAway(h.served, http2.ErrCodeNo, nil)
 		close(h.sentAway)
 		if h.silence != nil && h.silence.Stop() {
 			h.awaited.Add(-1)
@@ -130,11 +120,8 @@ func (h *http2Pair) isDue() bool {
 	case h.urgency == staying:
 		return false
 	case h.carriesGRPC:
-	case len(h.streams) > 0 && !h.warnsAhead():
+	case len(h.streams) > 0:
 		needs = atOnce
-	case len(h.streams) > 1:
-		needs = atALull
-		h.rested.Reset(busyFor)
 	case time.Since(h.overlapped) < busyFor:
 		needs = atALull
 		h.rested.Reset(busyFor - time.Since(h.overlapped))

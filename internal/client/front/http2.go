@@ -15,7 +15,6 @@ import (
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 
-	"github.com/lanternfeed/ebb/internal/base/wait"
 	"github.com/lanternfeed/ebb/internal/host/conduit"
 )
 
@@ -66,13 +65,9 @@ type http2Pair struct {
 	callerGreeted, backendGreeted, callerGone, backendGone bool
 	// dismissed is set once the caller has had a final GOAWAY from the front.
 	dismissed, carriesGRPC bool
-	// urgency rises once the caller should be sent away, and sentAway is closed once that is done, or is left to seeOff by hushing.
-	hushing  bool
+	// urgency rises once the caller should be sent away, and sentAway is closed once that is done.
 	urgency  urgency
 	sentAway chan struct{}
-	// takesAhead is set for a caller that is warned ahead of its answers, and replied is raised by its replies: see warnHushed.
-	takesAhead bool
-	replied    wait.Signal
 	// silence is set while an idle caller has time to reply to the front's own ping.
 	silence *time.Timer
 	// overlapped is when a stream last ended while another was open.
@@ -83,7 +78,7 @@ type http2Pair struct {
 
 func (p *pair) serveHTTP2(fromCaller io.Reader) {
 	h := &http2Pair{
-		pair: p, streams: map[uint32]*stream{}, starved: map[*stream]struct{}{}, uploads: map[uint32]struct{}{}, sentAway: make(chan struct{}), replied: wait.NewSignal(),
+		pair: p, streams: map[uint32]*stream{}, starved: map[*stream]struct{}{}, uploads: map[uint32]struct{}{}, sentAway: make(chan struct{}),
 		served: math.MaxInt32, window: initialWindow, streamWindow: initialWindow, streamLimit: math.MaxInt64, fieldBytes: maxFieldBytes,
 	}
 	h.toCaller, h.toBackend = newFrameWriter(p.caller, &h.mu), newFrameWriter(p.backend, &h.mu)
@@ -237,7 +232,7 @@ func (h *http2Pair) passSettings(f *http2.SettingsFrame) {
 	}
 	_ = h.toBackend.WriteSettings(append(settings, http2.Setting{ID: http2.SettingEnablePush})...)
 	if !h.callerGreeted {
-		h.callerGreeted, h.takesAhead = true, takesWarningAhead(f)
+		h.callerGreeted = true
 		_ = h.toBackend.WriteWindowUpdate(0, backendWindow-initialWindow)
 	}
 }
@@ -263,9 +258,7 @@ func (h *http2Pair) open(b *headerBlock) {
 	h.streams[s.id], h.uploads[s.id] = s, struct{}{}
 	h.inHand.Add(1)
 	h.carriesGRPC = h.carriesGRPC || isGRPC(field(b.fields, "content-type"))
-	if h.makeRoom(); h.warnsAhead() {
-		h.sendAway()
-	}
+	h.makeRoom()
 	if s.call = h.newCall(field(b.fields, ":method"), field(b.fields, ":authority"), field(b.fields, ":path")); s.call == nil {
 		return
 	}

@@ -38,12 +38,8 @@ func connectHTTP2(t *testing.T, client *ebb.Client, settings ...http2.Setting) (
 	return w, caller, server
 }
 
-// greet exchanges the settings that follow the caller's preface. The caller states a frame size, as httpx does.
+// greet exchanges the settings that follow the caller's preface.
 func (w wire) greet(t *testing.T, settings ...http2.Setting) (caller, server side) {
-	return w.greetWith(t, append(settings, http2.Setting{ID: http2.SettingMaxFrameSize, Val: maxFrame}))
-}
-
-func (w wire) greetWith(t *testing.T, settings []http2.Setting) (caller, server side) {
 	newSide := func(conn net.Conn) side {
 		out := newFrameWriter(conn, new(sync.Mutex))
 		return side{t, out, newFrameReader(conn, func() {}), new(uint32)}

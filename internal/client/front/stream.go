@@ -246,7 +246,6 @@ func (h *http2Pair) forget(s *stream) {
 	}
 	delete(h.starved, s)
 	h.inHand.Add(-1)
-	if h.changed.Broadcast(); !h.warnsAhead() {
-		h.sendAway()
-	}
+	h.changed.Broadcast()
+	h.sendAway()
 }

@@ -80,11 +80,25 @@ func (e *encoder) list(m protoreflect.Message, field protoreflect.FieldDescripto
 		}
 		return
 	}
+	if field.IsPacked() { // It stays one field, since a reader copies the whole list for each field that it comes in.
+		e.within(field.Number(), func() { e.scalars(m, field, list) })
+	} else {
+		e.scalars(m, field, list)
+	}
+}
+
+// scalars writes a list that holds no messages, and of a packed one only the values.
+func (e *encoder) scalars(m protoreflect.Message, field protoreflect.FieldDescriptor, list protoreflect.List) {
 	part := m.New()
 	some := part.Mutable(field).List()
 	for i := 0; i < list.Len() && e.err == nil; i++ {
 		if some.Append(list.Get(i)); some.Len() == pieceValues || i == list.Len()-1 {
-			e.piece(part, some.Len())
+			start := len(e.out)
+			if e.piece(part, some.Len()); field.IsPacked() && e.err == nil {
+				_, _, tagSize := protowire.ConsumeTag(e.out[start:])
+				values, _ := protowire.ConsumeBytes(e.out[start+tagSize:])
+				e.out = append(e.out[:start], values...)
+			}
 			some.Truncate(0)
 		}
 	}

@@ -174,3 +174,14 @@ func BenchmarkCoding(b *testing.B) {
 		}
 	}
 }
+
+func TestALongPackedListIsOneFieldAsTheLibraryWritesIt(t *testing.T) {
+	m := &pb.RecordResults{Ids: make([]uint64, 10*pieceValues+1)}
+	for i := range m.Ids {
+		m.Ids[i] = uint64(i * i)
+	}
+	want, _ := proto.Marshal(m)
+	if got, err := MarshalAppend(nil, m, carryOn); err != nil || !slices.Equal(got, want) {
+		t.Errorf("got %d bytes and %v, and the library %d others", len(got), err, len(want))
+	}
+}
