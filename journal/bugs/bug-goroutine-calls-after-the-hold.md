@@ -13,7 +13,7 @@ Goroutines in other packages do not count, since a library starts some for each 
 
 **Also:** Under `testing/synctest`, instants are negative, so a ban that was never set had not yet ended. Every result was withheld there, and `TestAPlanThatAlwaysReturnsJustBeforeItsCallIsNeverServed` passed for that reason alone. The second test above shows it.
 
-**What failed:** Following the first 8 runs in each client. In 20 s of `ebb lab run steady --work timed` on four overloaded cores, that made 385 looks of up to 22 ms. Two whole runs there had 14,975 and 37,324 `starved` requests and harvests of 0.026 and 0.227, where two of an earlier commit had at most one, and 0.419 and 0.519. A sound plan now costs its process one look (`TestASoundPlanCostsItsProcessOneLook`).
+**What failed:** Following the first 8 runs in each client. In 20 s of `ebb lab run steady --work timed` on four overloaded cores, that made 385 looks of up to 22 ms. Two whole runs there had 14,975 and 37,324 `starved` requests and harvests of 0.026 and 0.227, where two of an earlier commit had at most one, and 0.419 and 0.519. A sound plan now costs its process one look (`TestASoundPlanCostsItsProcessOneLook`). Two runs then had no `starved` request, and 0.524 and 0.461. One with no look at all had 369 and 0.081, after the governor cut its plans, so harvest varies widely on those cores. Latency was inconclusive in all of them.
 
 **Cost:** One look takes 0.2 ms with 100 goroutines, 1.4 ms with 1,000 and 19 ms with 10,000, and briefly stops the world: `go test -run xx -bench Offspring ./internal/base/extra`. A sound plan that leaves a goroutine running loses 5 s of results, once in each process.
 
