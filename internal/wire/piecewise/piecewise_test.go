@@ -176,7 +176,7 @@ func BenchmarkCoding(b *testing.B) {
 }
 
 func TestALongPackedListIsOneFieldAsTheLibraryWritesIt(t *testing.T) {
-	m := &pb.RecordResults{Ids: make([]uint64, 10*pieceValues+1)}
+	m := &pb.RecordResults{Ids: make([]uint64, 2*scalarsPerValue*pieceValues+1)}
 	for i := range m.Ids {
 		m.Ids[i] = uint64(i * i)
 	}
