@@ -7,3 +7,7 @@
 - **Tests:** `TestCallsThatWaitForAStalledBackendKeepNoBodiesOnceTheirCallersHaveLeft` in `internal/client/front`.
 - **Cost:** A request whose upload stalls for a second gets no plan.
 - **Left:** Each such call keeps two sockets until the backend wakes, since a caller that has closed only its sending half looks the same.
+
+## An upload that its caller cut short
+
+The test failed in 10 of 16 processes on crowded cores. There the caller had written only what the sockets take before it left, so no write waited and no race began, and the partial copy stayed until the backend answered. The copy now goes whenever an HTTP/1 upload ends unfinished. The test has a case that is cut short on purpose, which fails without that.

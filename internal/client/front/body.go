@@ -48,11 +48,13 @@ func (b *bodyCopy) sentBody() ([]byte, error) {
 }
 
 // dropBody frees the memory of a call that can have no plan any more, while it waits for a stalled backend.
-func (b *bodyCopy) dropBody() {
+func (b *bodyCopy) dropBody() { b.giveUp(errStalled) }
+
+func (b *bodyCopy) giveUp(why error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.lost == nil {
-		b.body, b.lost = nil, errStalled
+		b.body, b.lost = nil, why
 	}
 }
 

@@ -79,7 +79,7 @@ func (x *exchange) noteEnd() {
 // send writes the request to its end, or returns the error of either side.
 func (x *exchange) send(to io.Writer) error {
 	u, header := &x.upload, without(x.request.header, isForFront)
-	defer u.recycle()
+	defer x.endUpload()
 	if x.request.last { // The answer may end only with the close.
 		header.Set("Connection", "close")
 	}
@@ -105,6 +105,13 @@ func (x *exchange) sendPiece(to io.Writer, out *bytes.Buffer, trailer http.Heade
 		defer time.AfterFunc(stalledWrite, x.call.dropBody).Stop()
 	}
 	return writeBody(to, out, x.upload.piece, chunked, trailer)
+}
+
+// endUpload also frees the copy of a body that was cut short, since the backend may be long in noticing.
+func (x *exchange) endUpload() {
+	if x.upload.recycle(); x.call != nil && !x.upload.whole.Load() {
+		x.call.giveUp(errNotUnary)
+	}
 }
 
 // recycle gives up the buffer, which a request that waits for its answer does not need.

@@ -154,15 +154,17 @@ func TestCallsThatWaitForAStalledBackendKeepNoBodiesOnceTheirCallersHaveLeft(t *
 		runtime.ReadMemStats(&stats)
 		return int(stats.HeapAlloc)
 	}
-	// The larger is more than the sockets take, so its caller's close never reaches the front.
-	for size, calls := range map[int]int{500_000: 24, 15 << 20: 4} {
+	// The second is more than the sockets take, so its caller's close never reaches the front.
+	// The last is cut short by its caller.
+	for _, c := range []struct{ size, unsent, calls int }{{500_000, 0, 24}, {15 << 20, 0, 4}, {500_000, 1, 24}} {
 		backend := listen()
 		_, addr := startFront(t, backend.Addr().String(), ebbtest.Baseline(t))
 		before := heap()
-		for range calls {
+		post := postOf("/predict", c.size)
+		for range c.calls {
 			w := caller(t, addr)
 			_ = w.caller.SetWriteDeadline(time.Now().Add(100 * time.Millisecond))
-			w.send(postOf("/predict", size))
+			w.send(post[:len(post)-c.unsent])
 			time.Sleep(5 * time.Millisecond)
 			w.caller.Close()
 		}
