@@ -15,6 +15,19 @@ import (
 
 // These tests are expected to fail. Each shows a limit that docs/guarantees.md states, and is skipped while it stands.
 
+func TestAPlanThatReturnsBeforeItsGoroutineHasCalledIsNotServed(t *testing.T) {
+	replied := make(chan struct{})
+	got := do(t, ebbtest.Enhanced(t, "better", slowStages{}), func(ctx context.Context) (string, error) {
+		go func() {
+			<-replied
+			callStage(ctx)
+		}()
+		return "partial", nil
+	})
+	close(replied)
+	knownbug.Shows(t, got.Label == ebb.Enhanced, "a call that comes after the reply cannot be seen before it")
+}
+
 func TestAPlanThatReturnsBeforeAWorkerHasCalledIsNotServed(t *testing.T) {
 	tasks, replied := make(chan context.Context, 1), make(chan struct{})
 	go func() {

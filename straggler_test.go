@@ -3,8 +3,6 @@ package ebb_test
 import (
 	"context"
 	"errors"
-	"io"
-	"net"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -67,39 +65,6 @@ func TestAPlanThatAlwaysReturnsJustBeforeItsCallIsNeverServed(t *testing.T) {
 			if got.Label == ebb.Enhanced {
 				t.Fatal("a partial result was served")
 			}
-		}
-	})
-}
-
-func TestAPlanThatReturnsBeforeItsGoroutineHasCalledIsNotServed(t *testing.T) {
-	c, replied := ebbtest.Enhanced(t, "better", slowStages{}), make(chan struct{})
-	defer close(replied)
-	for range 20 {
-		expectFailure(t, do(t, c, func(ctx context.Context) (string, error) {
-			go func() {
-				<-replied
-				callStage(ctx)
-			}()
-			return "partial", nil
-		}), "still running")
-	}
-}
-
-func TestGoroutinesThatEndSoonOrAreALibrarysCostAPlanNothing(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		connection, peer := net.Pipe()
-		defer peer.Close()
-		defer time.Sleep(time.Second) // Only the plan's first run in the process is waited for.
-		got := do(t, ebbtest.Enhanced(t, "better", slowStages{}), func(ctx context.Context) (string, error) {
-			go func() {
-				<-ctx.Done()
-				time.Sleep(50 * time.Millisecond)
-			}()
-			go io.Copy(io.Discard, connection) //nolint:errcheck // It ends with the connection.
-			return "more", nil
-		})
-		if got.Label != ebb.Enhanced {
-			t.Errorf("got %+v", got)
 		}
 	})
 }

@@ -51,13 +51,10 @@ func (r *rival) Enter(now, _ mono.Time, _ string, _ room.Signs) (seat room.Seat,
 	return seat, end
 }
 
-func (r *rival) Leave(now mono.Time, _ *room.Seat, _ time.Duration) room.Rest {
+func (r *rival) Leave(now mono.Time, _ *room.Seat, _ time.Duration) {
 	r.advance(now)
 	r.open--
-	return room.Rest{}
 }
-
-func (r *rival) Finish(mono.Time, room.Rest, bool) {}
 
 func (r *rival) Ahead(room.Place) {}
 
@@ -95,9 +92,8 @@ func main() {
 		{PerSecond: 270, Processes: 8, Places: 1},
 		{PerSecond: 100, Processes: 1, Places: 1000, Plan: 300 * time.Millisecond},
 		{PerSecond: 100, Processes: 1, Places: 14, Sheds: true, Plan: 300 * time.Millisecond},
-		{PerSecond: 80, Processes: 1, Places: 8, After: 40 * time.Millisecond},
-		{PerSecond: 80, Processes: 1, Places: 8, After: 40 * time.Millisecond, Contexts: true},
-		{PerSecond: 100, Processes: 1, Places: 24, After: 130 * time.Millisecond, Plan: 150 * time.Millisecond},
+		{PerSecond: 80, Processes: 1, Places: 8, Unseen: 40 * time.Millisecond},
+		{PerSecond: 100, Processes: 1, Places: 24, Unseen: 130 * time.Millisecond, Plan: 150 * time.Millisecond},
 	} {
 		plan := cmp.Or(s.Plan, 50*time.Millisecond)
 		s.Plan = 0

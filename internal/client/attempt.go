@@ -35,8 +35,6 @@ type attempt struct {
 	code      extra.Code
 	returned  atomic.Int64 // the mono.Time at which the plan returned a result that counts, if it has
 	straggled atomic.Bool
-	// alone is nil unless the plan's goroutines are followed. It is then closed once they have been awaited, and is set before returned.
-	alone chan struct{}
 	// admitted is nil unless the plan must wait for the dispatcher's leave, which then arrives there.
 	admitted wait.Signal
 	versions served.Log

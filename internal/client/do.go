@@ -44,7 +44,7 @@ func Do[T any](ctx context.Context, c *Client, in choose.Input, arrived time.Tim
 		seat = remote.Seat
 	} else {
 		seat = c.room.Enter(now, start, in.MeasuredAs(), signsOf(ctx, in.User, arrived))
-		defer func() { c.room.leave(ctx, mono.Quick(), &seat, reply.Held) }()
+		defer func() { c.room.Leave(mono.Quick(), &seat, reply.Held) }()
 	}
 	seat.Tell(&in)
 	d := c.decide(now, &in, process)

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"time"
 
@@ -29,22 +28,7 @@ func (r *Room) Enter(now, start mono.Time, endpoint string, signs room.Signs) ro
 
 // Leave notes that a request's reply left at the given time.
 func (r *Room) Leave(at mono.Time, seat *room.Seat, held time.Duration) {
-	r.leave(context.Background(), at, seat, held)
-}
-
-// leave is for a call with its request's context, whose end shows how much work follows.
-func (r *Room) leave(ctx context.Context, at mono.Time, seat *room.Seat, held time.Duration) {
-	r.mu.Lock()
-	rest := r.room.Leave(at, seat, held)
-	r.mu.Unlock()
-	if !rest.Watched() {
-		return
-	}
-	watch, cancel := context.WithTimeout(ctx, room.LongestRest)
-	context.AfterFunc(watch, func() {
-		defer cancel()
-		r.with(func(r *room.Room) { r.Finish(mono.Now(), rest, errors.Is(watch.Err(), context.Canceled)) })
-	})
+	r.with(func(r *room.Room) { r.Leave(at, seat, held) })
 }
 
 func (r *Room) with(f func(*room.Room)) {

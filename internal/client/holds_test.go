@@ -8,7 +8,6 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/client/choose"
-	"github.com/lanternfeed/ebb/internal/client/room"
 	"github.com/lanternfeed/ebb/internal/client/script"
 	"github.com/lanternfeed/ebb/internal/control/meter"
 )
@@ -68,23 +67,4 @@ func BenchmarkRoom(b *testing.B) {
 			r.Leave(mono.Quick(), &seat, 0)
 		}
 	})
-}
-
-func TestARequestIsWatchedUntilItsContextEnds(t *testing.T) {
-	c := holding(t, time.Second)
-	for n, began := 0, time.Now(); time.Since(began) < time.Minute; n++ {
-		ctx, end := context.WithCancel(t.Context())
-		run(ctx, c, time.Time{}, nil, nil)
-		time.Sleep(time.Duration(n%3) * 10 * time.Millisecond) // the request's other work
-		end()
-		var seat room.Seat
-		c.room.with(func(r *room.Room) {
-			seat, _ = r.Enter(mono.Now(), mono.Now(), new(choose.Input).MeasuredAs(), room.Signs{})
-			r.Leave(mono.Now(), &seat, 0)
-		})
-		if seat.RestVaries > time.Millisecond {
-			return
-		}
-	}
-	t.Error("the work that follows each call was never seen")
 }

@@ -67,13 +67,11 @@ func (r *race[T]) pursueLocked() {
 		if err := r.client.escapes.Admit(a.place.Plan.Name); err != nil {
 			return err
 		}
-		offspring := r.offspringOf(ctx, a)
 		if *value, err = plan(ctx); err == nil {
 			err = whole.moveOn(0)
 		}
 		if err == nil {
 			a.succeed()
-			a.awaitOffspring(offspring)
 		}
 		return err
 	}

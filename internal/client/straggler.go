@@ -7,7 +7,6 @@ import (
 	"github.com/lanternfeed/ebb/internal/base/extra"
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/base/wait"
-	"github.com/lanternfeed/ebb/internal/client/choose"
 )
 
 // straggle notes that a call begins, which counts against the plan if that has returned its result.
@@ -32,48 +31,4 @@ func (r *race[T]) watch(hold context.Context, a *attempt) {
 	r.client.stragglers.Trial(a.code, func() {
 		wait.Sleep(hold, min(returned.Add(extra.TrialHold), a.place.Doubt).Sub(mono.Now()))
 	})
-	if a.alone != nil {
-		a.awaitAlone(hold)
-	}
-}
-
-// offspringOf is called on the plan's goroutine. It is nil unless that is followed, which the front's and the agent's plans need not be.
-func (r *race[T]) offspringOf(ctx context.Context, a *attempt) *extra.Offspring {
-	if _, remote := r.ctx.(*Remote); remote || r.ctx.Value(vetoKey{}) != nil {
-		return nil
-	}
-	offspring := r.client.stragglers.Follow(ctx, a.code)
-	if offspring != nil {
-		a.alone = make(chan struct{})
-	}
-	return offspring
-}
-
-// awaitOffspring does so on a goroutine of its own, so that the plan gives back its turns at once.
-func (a *attempt) awaitOffspring(offspring *extra.Offspring) {
-	if offspring != nil && a.returned.Load() != 0 {
-		go func() {
-			defer close(a.alone)
-			offspring.Await()
-		}()
-	}
-}
-
-// awaitAlone gives the result up if the reply must leave while one of the plan's goroutines may yet call.
-func (a *attempt) awaitAlone(hold context.Context) {
-	hold, cancel := context.WithTimeout(hold, a.place.Doubt.Sub(mono.Now()))
-	defer cancel()
-	select {
-	case <-a.alone:
-	case <-hold.Done():
-	}
-	select {
-	case <-a.alone:
-	default:
-		a.step(func(mono.Time) {
-			if a.ending == choose.Enhanced {
-				a.ending = choose.Late
-			}
-		})
-	}
 }

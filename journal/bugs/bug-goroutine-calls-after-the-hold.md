@@ -1,5 +1,7 @@
 # A plan whose goroutine called after the first hold was served in part
 
+**Open. The look for a plan's goroutines, described below, was undone**, and is `bench/patches/goroutine-profiles.patch`. A tester, which is a model, gave a sound plan a goroutine that lingers and makes no call. A new front end with 10,000 goroutines then took about 450 profiles in 18 s, served no plan, and shed 64 to 76 requests, where 0.4 shed none. Each run queued its own profiles, and the wait for them was outside the bound on holds. The look had covered only a plan's first run in a process.
+
 **Found by:** Models, in earlier rounds. It was what [an earlier fix](bug-late-call-served-again.md) left.
 
 **How it showed:** A plan left its call to a goroutine, and returned. If the call came over 20 ms later, every reply until then was labeled enhanced.

@@ -16,7 +16,7 @@ The second must be served, and the call may come after any wait. Likewise, a pla
 | Require a call to every configured stage | One missing call of several to a stage passes. Plans that skip a stage, or forward to it, would fail. |
 | Look for goroutines that the plan started, by their profiler labels | It misses a pool of workers. It would fail plans whose goroutine has signalled and not yet ended, and it stops the world for each reply. |
 
-The second [was built for a plan's first run](bug-goroutine-calls-after-the-hold.md). [A plan that has been seen to do it is no longer served](bug-late-call-served-again.md). `Split` has no such gap. **Test:** `TestAPlanThatReturnsBeforeAWorkerHasCalledIsNotServed`.
+The second [was built for a first run, and undone](bug-goroutine-calls-after-the-hold.md). [A plan that has been seen to do it is no longer served](bug-late-call-served-again.md). `Split` has no such gap. **Test:** `TestAPlanThatReturnsBeforeAWorkerHasCalledIsNotServed`.
 
 ## A plan that ends the process
 

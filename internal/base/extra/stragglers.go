@@ -33,8 +33,7 @@ type Code struct {
 }
 
 type conduct struct {
-	watched      atomic.Int32
-	doubtedUntil atomic.Int64 // a mono.Time
+	watched atomic.Int32
 
 	mu    sync.Mutex
 	ban   time.Duration
@@ -49,12 +48,10 @@ func (s *Stragglers) of(plan Code) *conduct {
 	return c.(*conduct)
 }
 
-func (c *conduct) banned(now mono.Time) bool { return before(now, &c.until) }
-
-// before is false of a time that was never set, even under testing/synctest, whose instants are negative.
-func before(now mono.Time, end *atomic.Int64) bool {
-	at := mono.Time(end.Load())
-	return at != 0 && now < at
+// banned is false of a plan that was never banned, even under testing/synctest, whose instants are negative.
+func (c *conduct) banned(now mono.Time) bool {
+	until := mono.Time(c.until.Load())
+	return until != 0 && now < until
 }
 
 // Note counts a straggler. If the plan was trusted until now, it returns how long the ban lasts, and otherwise zero.
@@ -72,11 +69,8 @@ func (s *Stragglers) Note(now mono.Time, plan Code) (newBan time.Duration) {
 
 // Vet returns an error while the plan's results are to be withheld.
 func (s *Stragglers) Vet(now mono.Time, plan Code) error {
-	switch c := s.of(plan); {
-	case c.banned(now):
+	if c, ok := s.plans.Load(plan); ok && c.(*conduct).banned(now) {
 		return failure.ErrStraggles
-	case before(now, &c.doubtedUntil):
-		return failure.ErrLingers
 	}
 	return nil
 }

@@ -42,7 +42,6 @@ var (
 	ErrPanicked   = errors.New("ebb: the plan panicked")
 	ErrUnfinished = errors.New("ebb: the plan returned while one of its calls or parts was still in progress")
 	ErrStraggles  = errors.New("ebb: the result is withheld, because this code lately began a call after it had returned; wait for the goroutines that it starts")
-	ErrLingers    = errors.New("ebb: the result is withheld, because this code lately returned while a goroutine that it had started was still running, and may yet call; wait for the goroutines that it starts")
 )
 
 var byCode = map[codes.Code]Cause{
@@ -67,7 +66,7 @@ func Describe(err error) (cause Cause, text string) {
 	switch {
 	case errors.Is(err, ErrPanicked):
 		cause = Panic
-	case errors.Is(err, ErrUnfinished), errors.Is(err, ErrStraggles), errors.Is(err, ErrLingers):
+	case errors.Is(err, ErrUnfinished), errors.Is(err, ErrStraggles):
 		cause = Unfinished
 	case errors.Is(err, served.ErrMixed):
 		cause = MixedVersions

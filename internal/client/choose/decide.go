@@ -110,9 +110,8 @@ func (c *Chooser) decide(now mono.Time, in *Input, rnd uint64, first, d *Decisio
 			r.bid.Plans &= v.terms.secondChoices(&first.Assignment)
 		}
 		r.closeFanOuts(in.Shards)
-		r.assign(d, in.Endpoint)
-		if allowance := r.bid.cutoff / cutoffPerAllowance; (in.Partial || in.RestVaries > 2*allowance) && d.NeedsRoom() {
-			left := max(allowance-in.HeldBefore, 1)
+		if r.assign(d, in.Endpoint); in.Partial && d.NeedsRoom() {
+			left := max(r.bid.cutoff/cutoffPerAllowance-in.HeldBefore, 1)
 			d.MaxWait = min(cmp.Or(d.MaxWait, left), left)
 		}
 	}

@@ -16,17 +16,6 @@ func TestCallsInARowShareATenthOfACutoff(t *testing.T) {
 	}
 }
 
-func TestACallThatVaryingWorkFollowsWaitsATenthOfACutoff(t *testing.T) {
-	in, c := request(2, 0, 0), leased(testTerms())
-	cutoff := c.Decide(begin, &in, 1).Cutoff
-	for varies, want := range map[time.Duration]time.Duration{cutoff / 20: 0, cutoff / 2: cutoff / 10} {
-		in.RestVaries = varies
-		if d := c.Decide(begin, &in, 1); d.Plan == nil || d.MaxWait != want {
-			t.Errorf("before work that varies by %v, the reply may wait %v, want %v", varies, d.MaxWait, want)
-		}
-	}
-}
-
 func TestACrowdedRequestIsInNeitherArm(t *testing.T) {
 	in := request(2, 0, 0)
 	in.Crowded = 1

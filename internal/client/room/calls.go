@@ -140,9 +140,3 @@ func (c *calls) end(now mono.Time, call *Call, held time.Duration) {
 		c.recent[s] = trace{ended: now, held: call.Held + held, place: call.place, calls: before.calls + 1}
 	}
 }
-
-// endsItsContext reports whether a call that has ended is likely the last with a context that is one request's.
-func (c *calls) endsItsContext(call *Call) bool {
-	context := call.signs[byContext]
-	return context != sign{} && c.find(context).calls <= min(call.place.earlier+1, lastPlace) && c.followed[call.place] <= followedShare
-}

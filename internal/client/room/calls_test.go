@@ -46,33 +46,17 @@ func TestARequestsCallsAreToldOfEachOther(t *testing.T) {
 	}
 }
 
-// restVaries makes requests whose calls are followed by 40 ms of work or none, in turn.
-func restVaries(signs func() Signs) time.Duration {
+// This is expected to fail: journal/bugs/bug-holds-add-up-across-calls.md.
+func TestAHoldBeforeOtherWorkIsBoundedToo(t *testing.T) {
 	var r Room
 	var seat Seat
-	for i := range 1000 {
-		now := mono.Time(i+1) * mono.Time(100*time.Millisecond)
-		seat, _ = r.Enter(now, now, "home", signs())
-		if rest := r.Leave(now, &seat, 0); rest.Watched() {
-			r.Finish(now.Add(time.Duration(i%2)*40*time.Millisecond), rest, true)
-		}
+	for now := mono.Time(1); now < mono.Time(time.Minute); now = now.Add(40 * time.Millisecond) {
+		request := make(chan struct{})
+		seat, _ = r.Enter(now, now, "home", Signs{Context: request})
+		r.Leave(now.Add(20*time.Millisecond), &seat, 0)
+		close(request) // after as long again
 	}
-	return seat.RestVaries
-}
-
-func TestWorkAfterACallIsSeenByItsRequestsOwnContext(t *testing.T) {
-	if got := restVaries(func() Signs { return Signs{Context: make(chan struct{})} }); got.Round(time.Millisecond) != 40*time.Millisecond {
-		t.Errorf("it is said to vary by %v", got)
-	}
-	servers := make(chan struct{})
-	if got := restVaries(func() Signs { return Signs{Context: servers} }); got != 0 {
-		t.Errorf("by the server's context, it is said to vary by %v", got)
-	}
-}
-
-// This is expected to fail: journal/bugs/bug-work-after-do-is-not-counted.md.
-func TestAHoldBeforeOtherWorkIsBoundedToo(t *testing.T) {
-	knownbug.Shows(t, restVaries(func() Signs { return Signs{} }) == 0, "with no context, as in Python, a call that other work follows may be held until its cutoff")
+	knownbug.Shows(t, !seat.Partial, "a call that other work follows may be held until its cutoff")
 }
 
 func TestAUsersCallsAreLinkedAcrossOtherWork(t *testing.T) {

@@ -22,12 +22,8 @@ type crowd struct {
 	inside, whole peak
 	// outside is the mean number that have started and not entered.
 	outside float64
-	// Of the open ones, resting have left their calls, and usuallyResting is their mean number.
-	resting            int
-	usuallyResting     float64
-	entries            [mostEntries]entry
-	entered, unwatched uint
-	rest               rest
+	entries [mostEntries]entry
+	entered uint
 }
 
 type entry struct {
@@ -56,13 +52,12 @@ func (c *crowd) enter(now, start mono.Time) {
 		}
 	}
 	c.whole.note(now, whole)
-	c.usuallyResting += (float64(c.resting) - c.usuallyResting) / remembered
 	c.outside += (float64(since) - c.outside) / remembered
 }
 
 // spare is how many more requests may enter while replies are held.
 func (c *crowd) spare() int {
-	unseen := int(c.outside + 2*math.Sqrt(c.outside+c.usuallyResting)) // Ending a hold frees no place until the rest is done.
+	unseen := int(c.outside + 2*math.Sqrt(c.outside))
 	return max(min(c.inside.room(), max(c.whole.room(), c.inside.room())-unseen), 1) - (c.open - c.ended)
 }
 

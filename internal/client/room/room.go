@@ -66,8 +66,6 @@ type Seat struct {
 	// Full says that it must, even where its endpoint is allowed a slower p99.
 	Full  bool
 	Place Place
-	// RestVaries is by how much the work that follows the call usually differs between requests.
-	RestVaries time.Duration
 	Call
 }
 
@@ -80,7 +78,7 @@ type Place struct {
 
 // Tell sets what a decision needs to know of the seat.
 func (s *Seat) Tell(in *choose.Input) {
-	in.Crowded, in.Full, in.Partial, in.HeldBefore, in.RestVaries = s.Crowded, s.Full, s.Partial, s.Held, s.RestVaries
+	in.Crowded, in.Full, in.Partial, in.HeldBefore = s.Crowded, s.Full, s.Partial, s.Held
 }
 
 // Hold is one reply's wait for its plan.
@@ -114,7 +112,7 @@ func (r *Room) Enter(now, start mono.Time, endpoint string, signs Signs) (seat S
 	} else { // The last places are of little use to a plan that outlasts many arrivals.
 		seat.Place, seat.Crowded = Place{own, spare}, max(r.lost[spare]-bearableLoss, 0)/(1-bearableLoss)
 	}
-	seat.Crowded, seat.RestVaries = min(seat.Crowded, 1-leastTried), own.rest.spread
+	seat.Crowded = min(seat.Crowded, 1-leastTried)
 	r.limit.enter(r.at)
 	seat.Full = r.limit.full()
 	if end = r.makeWay(own); end == nil {
@@ -123,24 +121,13 @@ func (r *Room) Enter(now, start mono.Time, endpoint string, signs Signs) (seat S
 	return seat, end
 }
 
-// Leave notes that a request's call has returned, after being held for so long.
-func (r *Room) Leave(now mono.Time, seat *Seat, held time.Duration) Rest {
+// Leave notes that a request's reply has left, after being held for so long.
+func (r *Room) Leave(now mono.Time, seat *Seat, held time.Duration) {
 	r.calls.end(now, &seat.Call, held)
-	rest := r.restOf(now, seat)
-	if rest.counted {
-		r.all.resting++
-		rest.crowd.resting++
-	} else {
-		r.free(now, seat.Place.crowd)
-	}
-	return rest
-}
-
-func (r *Room) free(now mono.Time, own *crowd) {
 	r.advance(now)
 	r.limit.leave(r.at)
 	r.all.open--
-	own.open--
+	seat.Place.crowd.open--
 }
 
 // Ahead notes that a plan has finished before its baseline.

@@ -23,8 +23,6 @@ func TestHoldsNeitherShedNorQueueRequests(t *testing.T) {
 		"a limit on one route":      {roomtest.Service{PerSecond: 400, Processes: 1, Places: 24, Sheds: true, Plan: plan, Other: time.Second}, 0.4},
 		"work before the call":      {roomtest.Service{PerSecond: 180, Processes: 1, Places: 16, Plan: 70 * time.Millisecond, Before: 35 * time.Millisecond}, 0.001},
 		"the same with no limit":    {roomtest.Service{PerSecond: 180, Processes: 1, Places: 1000, Plan: plan, Before: 35 * time.Millisecond}, 0.3},
-		"work after the call":       {roomtest.Service{PerSecond: 80, Processes: 1, Places: 8, Plan: plan, After: 40 * time.Millisecond, Contexts: true}, 0.01},
-		"that too with no limit":    {roomtest.Service{PerSecond: 200, Processes: 1, Places: 1000, Plan: plan, After: 40 * time.Millisecond, Contexts: true}, 0.4},
 		"half-busy threads":         {roomtest.Service{PerSecond: 80, Processes: 1, Places: 4, Plan: plan}, 0.15},
 		"half-busy single workers":  {roomtest.Service{PerSecond: 80, Processes: 4, Places: 1, Plan: plan}, 0.05},
 		"nearly full workers":       {roomtest.Service{PerSecond: 270, Processes: 8, Places: 1, Plan: plan}, 0.01},
@@ -45,18 +43,6 @@ func TestFewPlansStartOnlyToLoseTheirPlace(t *testing.T) {
 	if o.Wasted > 0.33 || o.Enhanced < 0.07 {
 		t.Errorf("got %+v", o)
 	}
-}
-
-// This is expected to fail: journal/bugs/bug-work-after-do-is-not-counted.md.
-func TestNoRequestIsShedWhereMostWorkFollowsTheCall(t *testing.T) {
-	s := roomtest.Service{PerSecond: 200, Processes: 1, Places: 24, Sheds: true, After: 40 * time.Millisecond, Contexts: true}
-	without := s.Run(1, newRoom)
-	s.Plan = 50 * time.Millisecond
-	with := s.Run(1, newRoom)
-	if with.Refused > 0.01 {
-		t.Fatalf("got %+v, and %+v with no plan", with, without)
-	}
-	knownbug.Shows(t, with.Refused > 1.05*without.Refused, "ending a hold frees no place until the rest of its request is done")
 }
 
 // This is expected to fail: journal/bugs/bug-long-plans-get-little-room.md.

@@ -15,8 +15,7 @@ import (
 // Rule has the methods of a room.Room.
 type Rule interface {
 	Enter(now, start mono.Time, endpoint string, signs room.Signs) (room.Seat, *room.Hold)
-	Leave(mono.Time, *room.Seat, time.Duration) room.Rest
-	Finish(now mono.Time, rest room.Rest, ended bool)
+	Leave(mono.Time, *room.Seat, time.Duration)
 	Ahead(room.Place)
 	Hold(mono.Time, *room.Hold) bool
 	Unhold(mono.Time, *room.Hold)
@@ -40,9 +39,8 @@ type Service struct {
 	Plan              time.Duration
 	// Before is how long a request has its place before the rule sees it.
 	Before time.Duration
-	// After is about how long it keeps its place after its call. The rule can see that only if requests have Contexts.
-	After    time.Duration
-	Contexts bool
+	// Unseen is about how long it keeps its place after the rule has seen it leave.
+	Unseen time.Duration
 	// Other, unless zero, is about how long the requests of a second endpoint take. They are as many, and need no place.
 	Other time.Duration
 }
@@ -70,7 +68,7 @@ type request struct {
 	arrived  mono.Time
 	baseline time.Duration
 	luck     float64
-	after    time.Duration
+	unseen   time.Duration
 }
 
 type run struct {
@@ -120,7 +118,7 @@ func (r *run) callAgain() {
 
 func (r *run) arrive() {
 	r.sent++
-	r.queue = append(r.queue, request{r.now, time.Duration(20e6 * math.Exp(0.6*r.random.NormFloat64())), r.random.Float64(), time.Duration((0.5 + r.other.Float64()) * float64(r.After))})
+	r.queue = append(r.queue, request{r.now, time.Duration(20e6 * math.Exp(0.6*r.random.NormFloat64())), r.random.Float64(), time.Duration((0.5 + r.other.Float64()) * float64(r.Unseen))})
 	if p := r.processes[0]; r.Other > 0 {
 		seat := r.enter(p, "other")
 		r.after(time.Duration(r.random.ExpFloat64()*float64(r.Other)), func() { p.Leave(r.now, &seat, 0) })
@@ -155,11 +153,7 @@ func (r *run) accept() {
 }
 
 func (r *run) enter(p *process, endpoint string) room.Seat {
-	var signs room.Signs
-	if r.Contexts {
-		signs.Context = make(chan struct{})
-	}
-	seat, ended := p.Enter(r.now, r.now.Add(-r.Before), endpoint, signs)
+	seat, ended := p.Enter(r.now, r.now.Add(-r.Before), endpoint, room.Signs{})
 	if ended != nil {
 		r.after(200*time.Microsecond, ended.End) // A reply takes a moment to leave.
 	}
@@ -169,11 +163,8 @@ func (r *run) enter(p *process, endpoint string) room.Seat {
 func (r *run) serve(p *process, q request) {
 	seat := r.enter(p, "home")
 	reply := func() {
-		rest := p.Leave(r.now, &seat, 0)
-		r.after(q.after, func() {
-			if rest.Watched() {
-				p.Finish(r.now, rest, true)
-			}
+		p.Leave(r.now, &seat, 0)
+		r.after(q.unseen, func() {
 			p.open--
 			r.times = append(r.times, r.now.Sub(q.arrived))
 			if r.accept(); r.Callers > 0 {
