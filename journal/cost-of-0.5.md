@@ -66,7 +66,7 @@ So the fixes cost `steady` 0.025 of harvest at the median, and 0.013 to 0.037 in
 | 3 | 0.4 | Holds: worst window 1.072 | 0.440 | 2 |
 | 3 | 0.5 | Holds: worst window 1.086 | 0.412 | 67 |
 
-So `wide-store` is not shown to keep its promise. Both of 0.5's bad windows were at the start, when that commit took many profiles of its goroutines, which it has since stopped doing. That is a guess at the cause.
+So `wide-store` is not shown to keep its promise. Both of 0.5's bad windows were at the start, when that commit took many profiles of its goroutines, which has since been undone. That is a guess at the cause.
 
 ## Each call, and the ledger's throughput
 
