@@ -62,12 +62,50 @@ Another reviewer, which is a model and wrote none of them, read the changes to e
 
 | Test | Verdict | Why |
 |---|---|---|
-| `TestAGateThatWasGivenNoCPULeavesItToANeighborInAnotherCgroup`, and the same for a session | Narrower | They now unset `GOMAXPROCS`, and keep the limit of 0.15. Where it was set above 1, they also tested a gate with more threads than its one core. A test should not depend on its environment, but the commit does not show that this case was wrong to require. |
-| `TestEveryFieldOfAPlansBelongingsIsCarried` | As strict for the old fields, but no longer of every field | It leaves out two new ones: a plan's `cuts`, and `cuts_across`. They take force on arrival, so they cannot be compared in place. The tests that it points to check that such a cut survives, and its victim, but not its limit, strikes or rest. |
+| `TestAGateThatWasGivenNoCPULeavesItToANeighborInAnotherCgroup`, and the same for a session | Narrower then, and since mended | They unset `GOMAXPROCS`, which hid [a bug](bugs/bug-gate-counts-cores-it-cannot-run-on.md). Both now set it to 8 on one core, with the same limit of 0.15. |
+| `TestEveryFieldOfAPlansBelongingsIsCarried` | Narrower then, and since mended | It left out a plan's `cuts`, and `cuts_across`. The second field is gone, and whole cuts are now compared, on a version that is not configured. It has a rollback too, which must drop the governor's verdicts and nothing else. The configured version's cuts are still left to `cuts_test.go`, which now checks strikes too. |
 | `test_a_plan_that_ignores_what_its_own_thread_or_loop_has_got_is_unfinished` | One case rightly replaced | That plan joined its thread and dropped the result, which Ebb cannot tell from using it. It is still served, as docs/guarantees.md says. Five cases must now pass, where two were expected to fail. |
 | `TestServicesShareAPoolAndOnePlanOrZoneStopsAlone` | Rightly changed, and stricter | Asking only the zone's own gate [was the bug](bugs/bug-zone-stop-misses-borrowed-replicas.md). It now requires both gates, for a plan's stop too. |
 | `TestAnImportDropsTheCutsThatCellsHaveMade` | Rightly replaced | It showed [a bug that is fixed](bugs/bug-import-drops-cells-cut.md). `TestTheLeaderKeepsTheCutsThatCellsHaveMade` requires the exact cut after an import, a failover, a move and a rollback. It reads the terms, where the old one read status. |
-| `TestAZonesStopHearsFromTheGatesThatServeItsClientsElsewhere`, `test_a_read_on_a_plans_own_thread_gives_baseline_no_error_of_ebbs` | Stricter | They were expected to fail, and must now pass. The first requires the exact number of unheard gates. |
+| `TestAZonesStopHearsFromTheGatesThatServeItsClientsElsewhere` | Stricter | It was expected to fail, and must now pass, with the exact number of unheard gates. |
+| `test_a_read_on_a_plans_own_thread_gives_baseline_no_error_of_ebbs` | Stricter then, and expected to fail again | Its fix was undone, and [the bug is open](bugs/bug-threads-shared-read-fails-baseline.md). |
 | `TestABackendThatIsFullBelowItsSlotsRefusesNoBaseline` | Stricter | Its skip for HTTP/1 had kept HTTP/2 from running. Each must now show the limit. |
 | Six tests of `policy`, one of `gate` and one of `proxy` | As strict | The same conditions, through `knownbug.Shows`. One case of `TestQuietPeriodsJudgeABaselineWithTwoSpeeds` now skips where it passed, and still fails on a false alarm. |
 | `TestWorkOfAnUnknownPlanHoldsUpEveryStopAndAWarmUpOnlyTheWhole`, `TestAStepOfKeepingSumsUpOnlyAFewBlocks` and the ledger's helper `unkept` | As strict | Only a signature changed. |
+
+## The last changes
+
+A third reviewer, which is a model and wrote none of them, read the changes to existing tests and cases in `git diff 447a4fc2 571a38d3`. It also judged two cases that replace a tester's, the exceptions in `lab/sim/kept_test.go`, and Python's test of p99. Verdicts come from reading, unless a run is given. Each run was made once, on four cores of a busy machine.
+
+### Narrower
+
+| Test | What is no longer required |
+|---|---|
+| `TestOneServicesGuardrailsFitInTheLedgersMemory` | As an expected failure, it asked that a checkpoint's four copies fit in 400 MiB. It now passes by asking that one copy, summed from the sizes of its structures, fits in 150 MiB, though after six days and not an hour. It counts no checkpoint. A real node [takes about 1 GiB](bugs/bug-guardrails-overrun-ledgers-memory.md), and the manual's figure was raised to that. |
+| `TestHoldsAreBoundedWhereP99MayRiseToo` | As an expected failure, it asked that a crowded process starts no plan. `TestWhereP99MayRiseOnlyAFullProcessIsCrowded` requires that it does start one, unless it is full. The old name now passes in a queueing model, where 0.6% of requests may be refused. [What remains](bugs/bug-slower-p99-lifts-bound-on-holds.md) has two expected failures. |
+| `TestARequestAheadOfAnUpgradesAnswerWaitsForNothing` | As an expected failure, it asked that the bytes arrive within 100 ms. They now [wait a second](bugs/bug-request-ahead-of-an-upgrade-is-held.md). Its three successors set that wait to 1 ms, and the fixture otherwise sets an hour, so they never try the shipped one. They add `CONNECT` and forged headers. |
+| `TestALedgerThatIsMadeAnewTakesItsOwnBackupsEstimates` | Its last check is reversed. A young ledger had to keep its own proof of harm, and must now give it up for the backup's estimates, which [may acquit no plan](bugs/bug-ledger-restore-lifts-withdrawal.md). That protects a withdrawal that was made, but not a proof that no controller has yet acted on. |
+| `TestTokensAreShortURLSafeAndExact` | The default token may have 168, 196 and 631 characters, where it had 96, 112 and 594. The old limits hold only for plain tokens. That is [a stated cost of encryption](bugs/bug-token-reveals-its-request.md). |
+| The ledger's helper `bare.read` | A scan had to give exactly the rows that the ledger counts. It may now give as many more as it says that it [added as notices](bugs/bug-restore-after-prune-loses-requests.md), so the helper cannot see it add too many. |
+| `TestHandlersAndClientsActAsUnderNetHTTP` | Its full-duplex handler now reads the body first, so one that leaves it unread is no longer compared. The reason is fair: [net/http's own server panics there](bugs/bug-test-server-panics-on-unread-body.md). |
+| `bench/cases/holds-get-other-posts-refused` | It sets `allow_slower_p99` and a cutoff of 450 ms, so it no longer tests default settings, and it has no control with `GET`. The load, the backend's limit and the thresholds are the tester's. It is as strict for its bug: at 8d8512fb it failed 534 of 12,000 calls. At 571a38d3 it failed none, and 3,806 were enhanced. |
+| `bench/cases/one-pause-starves-agents-client` | It sets `allow_slower_p99` and a cutoff of 340 ms, so it no longer tests default settings, under which the tester's case needed half of the replies enhanced. Its plan also calls over HTTP, where that one used gRPC. The load, the pause and the thresholds are the same. It is as strict for its bug: 60% were `starved` at 8d8512fb, where 30% may be, and none at 571a38d3. `bench/cases/check` runs neither case. |
+| `TestOnlyADyingZonesWindowsThatContainItsCrashBreak` | It was to excuse only the dying zone's windows that contain the crash. It also excuses the whole fleet's single seconds that do, and that was added [after six schedules failed there](latency-of-a-zone-that-dies.md), by 1.01 to 1.21%. Those seconds have no bound, so harm of any size in them passes unless another window shows it. The other zones' windows and the fleet's longer ones must hold. It stops at one pair if that holds, where the standard is three. |
+| `TestTheKeptSchedulesKeepEveryPromise` | It is new, and asks less than its name. It has the same exception for a zone's crash, and lets `random-9400249` fail 9% more requests than the control, of any kind. The guarantees allow that only for timeouts, and as the worst single run: the mean is 1.1%. So a lasting rise of several percent would pass. |
+
+### Not narrower
+
+| Test | Verdict | Why |
+|---|---|---|
+| `TestAPythonPlanLeavesBaselineItsInterpreter`, with `shared_interpreter.py` | Stricter than in 0.4 | [The median of three tries is gone](bugs/bug-python-p99-test-took-medians.md), and the limit is still 1.1. It leaves out only what its own busy loops overrun. Its p99 is about the fourth slowest of 390, where the form before the medians took nearly the slowest of 130. As always, it counts CPU time and sees no waiting. |
+| `TestAWrongCutOfABusyCellIsOverIn45Seconds` | Stricter | It has its name and its "failing" case back. |
+| `TestACopyOfAPrunedLedgerCountsAsManyRequests` | Stricter | It must now pass, with exact counts. Its records are a minute apart and were a second, so the old ones were run too: the source and its copy both count 54. |
+| `TestARelayThatOftenStallsKeepsMuchOfItsWork`, `TestADistantRelayIsNotTakenForACrowdedOne`, `TestATokenRevealsNothingOfItsRequest`, `TestALedgerMadeAnewTakesANewerBackupsEstimatesAfterARestart`, `TestACutForAnotherServiceIsKeptWithItsVictim`, and Python's tests of queued jobs, executors, uWSGI's fork and a cluster's pipeline | Stricter | They were expected to fail, in whole or in part, and must now pass. The first has a real dispatcher, with the same stalls, seed and threshold. |
+| `TestTheCodingOfALargeMessageYields` | Stricter | It must now pass, for work that shares its core with baseline. Other work has nothing to yield to. |
+| `TestAReplicaWhoseWarmUpHungStaysUnreadyThroughALongOutage` | Split | It must pass for a replica with no baseline, and is still expected to fail for a shared backend. |
+| Five tests of restores and copies, through `asRestored` | Rightly changed | They still compare whole estimates, but require that restored ones acquit no plan. |
+| `TestAGateInACgroupFollowsItsRequestAndItsQuota`, `TestCoresFollowTheRuntimesLimitAndNotTheHost` | Rightly changed | A gate no longer counts more cores than it may run on. With six or more they ask the same. |
+| The front's helper `awaitHolds` | Rightly changed | It waits for the plans too, since [the test had a race](bugs/bug-test-took-a-hold-for-a-plan.md). No assertion changed. |
+| Python's tests of Redis and of servers, the rolling upgrade, groups of earlier versions, a stalled resume, the mixed fleet, the front's varied requests, bodies and heads, changed tokens and proofs of harm | Stricter | They have more inputs or assertions. Redis's `hkeys` gave way to `hmget` and `hgetall`. |
+| Tests in `choose`, `client`, `governor`, `dispatch`, `quorum`, `ledger`, `uplift` and the root package | As strict | The same conditions, through `knownbug.Shows`. |
+| The rest | As strict | Only a name, a signature or a helper changed, or new tests were added beside them. Tests that read a token now use the key, and those that fill a ledger in `cmd/ebb` still use plain tokens. `TestAReportFromAnySecondReadsNoBlock` has a more modest name, and the same assertion. |
