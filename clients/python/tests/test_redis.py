@@ -397,6 +397,22 @@ def test_a_plan_may_enter_an_asyncio_clusters_pipeline(compare, cluster):
     assert compare(lambda: redis.asyncio.RedisCluster(**cluster), calls) == ([None], [None], True)
 
 
+def test_a_cluster_that_finds_its_nodes_with_options_gets_them(compare, cluster):
+    heard = []
+
+    class Later(redis.asyncio.RedisCluster):
+        async def initialize(self, last_failed_node_name=None):
+            heard.append(last_failed_node_name)
+            return await super().initialize()
+
+    async def calls(store):
+        await store.initialize(last_failed_node_name="gone")
+        return await store.get("x")
+
+    assert compare(lambda: Later(**cluster), calls) == (None, None, True)
+    assert heard.count("gone") == 2
+
+
 def test_a_plans_mget_nonatomic_leaves_baselines_client_alone(compare, cluster):
     async def calls(store):
         if ebb.time_left() is None:

@@ -92,6 +92,24 @@ def test_a_plan_that_gives_up_on_hidden_work_through_a_queue_is_unfinished(agent
     assert unfinished_steps(agent, client, meanwhile, plan)[0] == 1
 
 
+@pytest.mark.parametrize("shielded", [False, True])
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/bug-task-that-gave-up-is-served.md")
+def test_a_plan_whose_task_has_given_up_on_a_job_is_unfinished(agent, meanwhile, busy_pool, shielded):
+    async def give_up():
+        job = busy_pool.submit(contextvars.copy_context().run, a_step_on_a_thread)
+        with contextlib.suppress(*TIMEOUTS):
+            job.result(0)
+        job.cancel()
+
+    async def plan():
+        task = asyncio.create_task(give_up())
+        if not shielded:
+            await asyncio.sleep(0)  # It ends before it is awaited.
+        await (asyncio.shield(task) if shielded else task)
+
+    assert judged_under_asyncio(agent, meanwhile, plan)[0] == 1
+
+
 def test_a_plan_whose_hidden_work_has_begun_a_step_after_its_return_is_not_started_again(agent, client, meanwhile):
     def plan():
         queued.append(in_a_wrapper(a_step_on_a_thread))

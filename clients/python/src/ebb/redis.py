@@ -139,11 +139,12 @@ def _count_discovery(store: str, client: _Cluster, for_plans: _Cluster) -> None:
     in_baseline, in_plan = client.initialize, for_plans.initialize
     as_a_read = as_async_read(store, in_plan)
 
-    async def initialize_plans() -> object:
-        return await (as_a_read if for_plans._initialize and current.get() and not in_read.get() else in_plan)()
+    async def initialize_plans(*args: object, **options: object) -> object:
+        is_a_read = for_plans._initialize and current.get() and not in_read.get()
+        return await (as_a_read if is_a_read else in_plan)(*args, **options)
 
-    async def initialize() -> object:
-        await (initialize_plans if current.get() else in_baseline)()
+    async def initialize(*args: object, **options: object) -> object:
+        await (initialize_plans if current.get() else in_baseline)(*args, **options)
         return client
 
     client.initialize, for_plans.initialize = initialize, initialize_plans
