@@ -5,6 +5,9 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/lanternfeed/ebb/internal/base/knownbug"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
 func TestAPriceThatIsSetOrCorrectedLaterAppliesToAllHours(t *testing.T) {
@@ -38,4 +41,23 @@ func TestACorrectedPriceReachesTheHoursThatVersion04Costed(t *testing.T) {
 	w.brain.SetConfig(w.now, w.parse(strings.Replace(twoLevers, "cost_per_hour: 2", "cost_per_hour: 1000", 1)))
 	big := w.brain.Status(w.now).Plans[0]
 	w.within("the cost of a CPU-hour", big.Cost/big.CpuHours, 999, 1001)
+}
+
+// This is expected to fail: journal/bugs/bug-import-by-two-ways-doubles-old-hours.md.
+func TestHoursOf04ThatAreImportedByTwoWaysArePricedOnce(t *testing.T) {
+	t.Parallel()
+	costsOf := func(w *world, origin uint64) []*pb.PlanCost {
+		w.run(4 * time.Second)
+		return Costs(&pb.PolicyState{Plans: w.brain.accounts.save()}, origin)
+	}
+	old, middle, last := costsOf(newWorld(t, twoLevers), 1), newWorld(t, twoLevers), newWorld(t, twoLevers)
+	for _, c := range old {
+		c.PoolCosts = nil
+	}
+	middle.brain.InheritCosts(old, 2)
+	last.brain.InheritCosts(old, 3)
+	last.brain.InheritCosts(costsOf(middle, 2), 3)
+	last.brain.SetConfig(last.now, last.parse(strings.Replace(twoLevers, "cost_per_hour: 2", "cost_per_hour: 1000", 1)))
+	big := last.brain.Status(last.now).Plans[0]
+	knownbug.Shows(t, big.Cost/big.CpuHours > 1001, "the middle cluster gives the old hours' pools as its own")
 }

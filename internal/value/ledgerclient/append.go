@@ -50,6 +50,11 @@ func OutcomeOf(e *ebbv1.LedgerEntry) (name string, outcome float64) {
 
 // Understood returns what a status means for an entry. A relay or a ledger of version 0.3 sees only the NaN beside a named outcome.
 func Understood(e *ebbv1.LedgerEntry, s ebbv1.EntryStatus) ebbv1.EntryStatus {
+	if s == ebbv1.EntryStatus_ENTRY_STATUS_MALFORMED {
+		if _, err := token.Parse(e.GetToken()); err == nil { // It is longer than version 0.4 reads, and waits for the upgrade.
+			return ebbv1.EntryStatus_ENTRY_STATUS_FOREIGN
+		}
+	}
 	if s == ebbv1.EntryStatus_ENTRY_STATUS_BAD_OUTCOME && e.GetNamed() != nil && math.Abs(e.Named.Value) <= MaxOutcome {
 		return ebbv1.EntryStatus_ENTRY_STATUS_UPGRADING
 	}
