@@ -38,6 +38,9 @@ func Store(store string, baseline, forPlans redis.UniversalClient) {
 	if single, ok := forPlans.(*redis.Client); ok {
 		withholdAfterHandshake(single)
 	}
+	if _, isRing := forPlans.(*redis.Ring); isRing {
+		eachShard(forPlans, checkAtShard)
+	}
 	eachShard(forPlans, withholdAfterHandshake)
 	r.bare = entry.find(forPlans)
 

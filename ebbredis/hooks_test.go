@@ -225,3 +225,37 @@ func TestAHookWithItsOwnContextLeavesPlansOnTheirConnections(t *testing.T) {
 		t.Errorf("got %+v, and the plans' pool has %+v", res, forPlans.PoolStats())
 	}
 }
+
+// fallback is a hook that answers a GET that has failed.
+type fallback struct{ each }
+
+func (fallback) ProcessHook(next redis.ProcessHook) redis.ProcessHook {
+	return func(ctx context.Context, cmd redis.Cmder) error {
+		err := next(ctx, cmd)
+		if get, ok := cmd.(*redis.StringCmd); ok && err != nil {
+			get.SetVal("fallback")
+			get.SetErr(nil)
+			return nil
+		}
+		return err
+	}
+}
+
+func TestAHookThatHidesAnErrorFailsThePlanAndStillAnswersDetachedWork(t *testing.T) {
+	rdb, _ := startRedis(t)
+	rdb.AddHook(fallback{prefix("")})
+	for _, detach := range []bool{false, true} {
+		got := make(chan error, 1)
+		res := do(t.Context(), t, base, func(ctx context.Context) string {
+			if detach {
+				ctx = context.WithoutCancel(ctx)
+			}
+			v, err := rdb.HGet(ctx, "k", "of a string").Result()
+			got <- err
+			return v
+		})
+		if err := <-got; res.Value != "base" || (err == nil) != detach {
+			t.Errorf("detached %v: the read got %v, and the reply is %q", detach, err, res.Value)
+		}
+	}
+}

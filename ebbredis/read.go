@@ -32,11 +32,18 @@ type passage struct {
 
 type passageKey struct{}
 
+// withoutPassage makes later tails take a context's commands for baseline's.
+func withoutPassage(ctx context.Context) context.Context {
+	return context.WithValue(ctx, passageKey{}, (*passage)(nil))
+}
+
 // read waits for the plan's turn, and only then passes its commands to the later hooks. Earlier hooks
 // are told of a refusal as of a caller that has left, since one such as a circuit breaker also serves baseline.
 func (r *reader) read(ctx context.Context, cmds []redis.Cmder, on *way) (answer error) {
 	timeout, _ := client.OwnLimits(ctx)
+	made := false
 	failure := client.Read(ctx, r.store, func() error {
+		made = true
 		p := &passage{way: on, plan: ctx}
 		for _, cmd := range cmds {
 			r.passing.Store(cmd, p)
@@ -51,7 +58,8 @@ func (r *reader) read(ctx context.Context, cmds []redis.Cmder, on *way) (answer 
 		}
 		return failureOf(answer, cmds)
 	})
-	if failure == nil || answer != nil {
+	// A context that outlives its plan's failure was detached, and baseline may be waiting for the answer.
+	if failure == nil || answer != nil || made && ctx.Err() == nil {
 		return answer
 	}
 	failAll(cmds, context.Canceled)
@@ -73,15 +81,8 @@ func (r *reader) passageOf(ctx context.Context, cmds []redis.Cmder) *passage {
 
 // exchange sends commands on the plans' connections, and judges the store's own answers. onBaselines is the other way on.
 func (r *reader) exchange(ctx context.Context, cmds []redis.Cmder, p *passage, onBaselines sender) error {
-	if err := r.sameShards(cmds); err != nil {
-		p.failed.CompareAndSwap(nil, &err)
-		return trespass(ctx, err, onBaselines, cmds)
-	}
-	answer := p.forPlans(ctx, cmds)
-	if err := r.sameShards(cmds); err != nil {
-		answer = err
-		failAll(cmds, err)
-	}
+	check := &shardCheck{sameShards: r.sameShards, passage: p, onBaselines: onBaselines}
+	answer := check.around(ctx, cmds)
 	if len(cmds) == 1 { // go-redis would do this only after its hooks.
 		cmds[0].SetErr(answer)
 	}

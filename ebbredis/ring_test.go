@@ -71,3 +71,82 @@ func TestPlansFailWhileTheirRingLooksElsewhereThanBaselines(t *testing.T) {
 	forPlans.SetAddrs(renamed)
 	expect("after both have", fmt.Sprint(rows))
 }
+
+// Baseline may share a detached read, so it must get the answer that baseline's own would, and be run once.
+func TestADetachedReadIsAnsweredWhileTheRingsComeToDiffer(t *testing.T) {
+	const keys = 16
+	two := map[string]string{"a": "a:1", "b": "b:1"}
+	servers := map[string]string{}
+	for _, addr := range two {
+		server, _ := startRedis(t)
+		servers[addr] = server.Options().Addr
+	}
+	open := func() *redis.Ring {
+		ring := redis.NewRing(&redis.RingOptions{Addrs: two, HeartbeatFrequency: time.Hour, Dialer: func(ctx context.Context, _, addr string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "unix", servers[addr])
+		}})
+		closing(t, ring)
+		return ring
+	}
+	for _, when := range []string{"earlier", "before a shard is chosen", "once it has answered"} {
+		for way, send := range map[string]func(context.Context, *redis.Ring, string) *redis.IntCmd{
+			"command": func(ctx context.Context, rdb *redis.Ring, key string) *redis.IntCmd { return rdb.Incr(ctx, key) },
+			"pipeline": func(ctx context.Context, rdb *redis.Ring, key string) *redis.IntCmd {
+				return incrIn(ctx, rdb.Pipeline(), key)
+			},
+			"transaction": func(ctx context.Context, rdb *redis.Ring, key string) *redis.IntCmd {
+				return incrIn(ctx, rdb.TxPipeline(), key)
+			},
+		} {
+			rdb, forPlans := open(), open()
+			ebbredis.Store("features", rdb, forPlans)
+			dropIf := func(now string) {
+				if now == when {
+					forPlans.SetAddrs(map[string]string{"a": "a:1"})
+				}
+			}
+			forPlans.AddHook(around{func() { dropIf("before a shard is chosen") }, func() { dropIf("once it has answered") }})
+			for i := range keys {
+				key, got := fmt.Sprint(when, way, i), make(chan *redis.IntCmd, 1)
+				rdb.Set(t.Context(), key, 41, 0)
+				forPlans.SetAddrs(two)
+				dropIf("earlier")
+				res := do(t.Context(), t, base, func(ctx context.Context) string {
+					got <- send(context.WithoutCancel(ctx), rdb, key)
+					return "plan"
+				})
+				if cmd := <-got; cmd.Err() != nil || cmd.Val() != 42 || res.Value != "base" {
+					t.Errorf("a %s whose Ring loses a shard %s: got %v, and the reply %q", way, when, cmd, res.Value)
+					break
+				}
+			}
+		}
+	}
+}
+
+func incrIn(ctx context.Context, pipe redis.Pipeliner, key string) *redis.IntCmd {
+	cmd := pipe.Incr(ctx, key)
+	_, _ = pipe.Exec(ctx)
+	return cmd
+}
+
+// around is a hook that acts on each side of a command or pipeline.
+type around struct{ before, after func() }
+
+func (around) DialHook(next redis.DialHook) redis.DialHook { return next }
+
+func (a around) ProcessHook(next redis.ProcessHook) redis.ProcessHook {
+	return func(ctx context.Context, cmd redis.Cmder) error {
+		a.before()
+		defer a.after()
+		return next(ctx, cmd)
+	}
+}
+
+func (a around) ProcessPipelineHook(next redis.ProcessPipelineHook) redis.ProcessPipelineHook {
+	return func(ctx context.Context, cmds []redis.Cmder) error {
+		a.before()
+		defer a.after()
+		return next(ctx, cmds)
+	}
+}

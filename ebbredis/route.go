@@ -89,7 +89,7 @@ func trespass(ctx context.Context, why error, next sender, cmds []redis.Cmder) e
 	sent := false
 	err := extra.Trespass(ctx, why, func() error {
 		sent = true
-		return next(context.WithValue(ctx, passageKey{}, (*passage)(nil)), cmds)
+		return next(withoutPassage(ctx), cmds)
 	})
 	if !sent {
 		err = fmt.Errorf("%w: %w", context.Canceled, err) // As in read.
