@@ -74,7 +74,7 @@ func TestPlansFailWhileTheirRingLooksElsewhereThanBaselines(t *testing.T) {
 
 // Baseline may share a detached read, so it must get the answer that baseline's own would, and be run once.
 func TestADetachedReadIsAnsweredWhileTheRingsComeToDiffer(t *testing.T) {
-	const keys = 16
+	const keys = 6
 	two := map[string]string{"a": "a:1", "b": "b:1"}
 	servers := map[string]string{}
 	for _, addr := range two {

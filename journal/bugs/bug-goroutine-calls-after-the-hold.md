@@ -21,3 +21,5 @@ Goroutines in other packages do not count, since a library starts some for each 
 
 **What remains:** That cost rules out a look for every reply, so a plan that first does it after its first run is served until the call is seen. A pool's worker has no label, and [no design sees it](bug-what-the-sdk-cannot-see.md): `TestAPlanThatReturnsBeforeAWorkerHasCalledIsNotServed` is expected to fail.
 A gate's handlers are not followed. Most make no calls, so their goroutines would only be suspected wrongly, and a gate does not know the package of an HTTP handler.
+
+**Why a cheaper look would not do:** Suppose that Ebb knew for nothing which goroutines a plan had left. One that will write a log line and one that will make a call look alike until they do, and that may be after any wait. The first plan is sound and the second is not, so a rule either serves both or neither. Serving neither is what the undone look did to the tester's sound plan.

@@ -1,4 +1,4 @@
-# Three limits of the SDK
+# Four limits of the SDK
 
 **Found by:** Models, in earlier rounds. docs/guarantees.md and docs/sdk.md state them. Each part that stands has a test that is expected to fail.
 
@@ -17,6 +17,14 @@ The second must be served, and the call may come after any wait. Likewise, a pla
 | Look for goroutines that the plan started, by their profiler labels | It misses a pool of workers. It would fail plans whose goroutine has signalled and not yet ended, and it stops the world for each reply. |
 
 The second [was built for a first run, and undone](bug-goroutine-calls-after-the-hold.md). [A plan that has been seen to do it is no longer served](bug-late-call-served-again.md). `Split` has no such gap. **Test:** `TestAPlanThatReturnsBeforeAWorkerHasCalledIsNotServed`.
+
+## A read that hides its own error
+
+The function that a plan gives to `ebb.Read` meets an error, and returns a partial value and no error.
+
+**Why it cannot be fixed:** Take one function that tries a local copy, finds none and rightly returns an empty list, and another that does the same by mistake. They can be the same code, with the same system calls and the same result, and only their authors' intent differs.
+The first must be served, and Ebb sees only the call and its return. Tracing failed system calls would not part them either, and an error in a store's reply is no failed call.
+The adapters have no such gap, since they stand between the function and its store, and [judge an answer before a hook can hide it](bug-plan-skips-redis-hooks.md). **Test:** `TestAReadThatHidesItsOwnErrorFailsItsPlan`.
 
 ## A plan that ends the process
 
