@@ -45,7 +45,7 @@ type Config struct {
 	// Cores is how many cores the server has. The default is GOMAXPROCS,
 	// up to the cores that the process may run on, or a
 	// container's CPU quota rounded down if that is less, or the request of a pod that has
-	// no quota. The default follows changes to those. By default a quota under
+	// no quota or requests under 1 CPU. The default follows changes to those. By default a quota under
 	// 1.5 CPUs leaves no room for extra work beside baseline. With Slots it only prices
 	// the work: a server that is fully used counts as this many cores, by default 1.
 	Cores int

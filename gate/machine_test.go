@@ -71,6 +71,28 @@ func TestAPodWithNoLimitHasTheCoresThatItRequests(t *testing.T) {
 	}
 }
 
+func TestAPodThatRequestsUnderOneCPUDoesNoExtraWorkWhateverItsLimit(t *testing.T) {
+	for _, c := range []struct {
+		name, weight, limit string
+		forExtraWork        int
+	}{
+		{"half a CPU, by an older runtime", "20", "400000", 0},
+		{"half a CPU, by a newer one", "59", "400000", 0},
+		{"one CPU", "100", "400000", 3},
+		{"no request", "1", "400000", 3},
+		{"all of 1.5 CPUs, which has the weight of a half", "59", "150000", 1},
+	} {
+		root := fstest.MapFS{
+			"proc/self/cgroup":         {Data: []byte("0::/\n")},
+			"sys/fs/cgroup/cpu.weight": {Data: []byte(c.weight + "\n")},
+			"sys/fs/cgroup/cpu.max":    {Data: []byte(c.limit + " 100000\n")},
+		}
+		if host := new(Config).host(0, 64, cpusGiven(root, true)); host.Cores-host.KeepFree != c.forExtraWork {
+			t.Errorf("%s: got %d cores, of which %d are kept free", c.name, host.Cores, host.KeepFree)
+		}
+	}
+}
+
 func BenchmarkReadMachine(b *testing.B) {
 	var m machine
 	for b.Loop() {
