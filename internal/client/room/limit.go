@@ -11,7 +11,7 @@ import (
 const (
 	// A limit is taken to be there once enoughMissed arrivals have failed to come. One pause counts for at most longestGap of the usual gaps.
 	enoughMissed, longestGap = 12, 4
-	// It is tried again after limitLasts.
+	// It is tried again after limitLasts, in case that was chance. One that is found again is kept until the process has not been full for that long.
 	limitLasts = 10 * time.Minute
 	// Until then the top sinks by one for each topLasts in which it is not reached, since a limit may have been lowered.
 	topLasts = time.Minute
@@ -19,6 +19,8 @@ const (
 	refillSlack = 0.8
 	// Ending holds is of use only if baseline fits under the top at the usual gap. workSlack allows for chance, and leastWork for a scheduler.
 	workSlack, leastWork = 1.5, 2 * time.Millisecond
+	// The usual gap is a running mean, so a limit that has been found is dropped only once that is waver times too short for it.
+	waver = 2
 	// A queue that holds have made is gone after longestDrain arrivals, and drainPerPlace more for each place.
 	longestDrain, drainPerPlace, rushRate = 512, 8, 1.3
 )
@@ -33,6 +35,9 @@ type limit struct {
 	// top is the most that have lately been open, which they last were at leftTop.
 	top     int
 	leftTop mono.Time
+	// found says that the top is a limit, and twice that it was also the one before, foundTop.
+	found, twice bool
+	foundTop     int
 
 	// These are of the latest arrival: when it came, how many were then open, and when the first of those left.
 	arrived mono.Time
@@ -94,27 +99,41 @@ func (l *limit) enter(now mono.Time) {
 	case l.level == 0:
 	case l.open == l.top, l.level <= l.top-l.margin() && l.arrived.Sub(l.leftTop) > l.usual.mean: // A queue refills several places at once.
 		l.usual.note(gap)
-	case l.level == l.top && len(l.holds) > 0 && l.usual.seen > 0 && !l.found():
+	case l.level == l.top && len(l.holds) > 0 && l.usual.seen > 0 && !l.found:
 		l.refill.note(now.Sub(l.freed))
 		if l.lull = (lull{l.lull.gaps + 1, l.lull.lasted + min(gap, longestGap*l.usual.mean), now}); l.missed() < 0 {
 			l.lull = lull{}
 		}
 	}
-	if l.open < l.top-1 && now.Sub(l.leftTop) > topLasts && l.missed() < enoughMissed/2 {
-		l.top, l.leftTop, l.lull, l.refill = l.top-1, now, lull{}, gaps{}
+	switch {
+	case l.found && !l.plausible(waver):
+		l.forget()
+	case !l.found && l.missed() >= enoughMissed && l.plausible(1):
+		l.found, l.twice, l.foundTop = true, l.top == l.foundTop, l.top
+	}
+	if !l.found && l.open < l.top-1 && now.Sub(l.leftTop) > topLasts && l.missed() < enoughMissed/2 {
+		l.top, l.leftTop = l.top-1, now
+		l.forget()
 	}
 	l.open++
 	l.arrived, l.level, l.freed = now, l.open, 0
+	if l.twice && l.full() {
+		l.lull.latest = now
+	}
 	if l.open > l.top || l.lull.gaps > 0 && now.Sub(l.lull.latest) > limitLasts {
-		l.top, l.lull, l.refill = max(l.top, l.open), lull{}, gaps{}
+		l.top = max(l.top, l.open)
+		l.forget()
 	}
 	l.drain(gap)
 }
 
+// forget drops all that is known of the top as a limit.
+func (l *limit) forget() { l.found, l.twice, l.lull, l.refill = false, false, lull{}, gaps{} }
+
 // drain forgets a limit if the rush that follows it goes on for longer than any queue. The usual gap was then wrong, as for callers who send at once.
 func (l *limit) drain(gap time.Duration) {
 	switch {
-	case !l.found():
+	case !l.found:
 		return
 	case len(l.holds) == 0 && l.full():
 		l.rushed++
@@ -122,7 +141,8 @@ func (l *limit) drain(gap time.Duration) {
 		l.rushed = max(l.rushed+1-rushRate*float64(gap)/float64(l.usual.mean), 0)
 	}
 	if l.rushed > float64(longestDrain+drainPerPlace*l.top) {
-		l.rushed, l.usual, l.lull = 0, gaps{}, lull{}
+		l.rushed, l.usual, l.foundTop = 0, gaps{}, 0
+		l.forget()
 	}
 }
 
@@ -135,15 +155,15 @@ func (l *limit) leave(now mono.Time) {
 	}
 }
 
-func (l *limit) found() bool {
-	usual := float64(l.usual.mean)
-	return l.missed() >= enoughMissed && float64(l.refill.mean) < refillSlack*float64(l.margin())*usual &&
-		float64(max(l.work.mean, leastWork)) < workSlack*float64(l.top)*usual
+// plausible reports whether a lull at the top could be a limit's, and not that of a fixed set of callers. Its bounds are widened by slack.
+func (l *limit) plausible(slack float64) bool {
+	usual := slack * float64(l.usual.mean)
+	return float64(l.refill.mean) < refillSlack*float64(l.margin())*usual && float64(max(l.work.mean, leastWork)) < workSlack*float64(l.top)*usual
 }
 
 // full reports whether a limit has been found, and too few places under it are free.
 func (l *limit) full() bool {
-	return l.top > l.margin() && l.open-l.ended > roomUnder(l.top) && l.found()
+	return l.top > l.margin() && l.open-l.ended > roomUnder(l.top) && l.found
 }
 
 // makeWay returns the hold that must end for an arrival, if any.

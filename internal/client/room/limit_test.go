@@ -10,7 +10,9 @@ import (
 
 const longPlan = 300 * time.Millisecond
 
+// No request may be refused. While some are, the test is skipped, and it fails if the bug grows.
 func TestHoldsAreBoundedWhereP99MayRiseToo(t *testing.T) {
+	refused := false
 	for name, s := range map[string]roomtest.Service{
 		"a limit that sheds": {PerSecond: 200, Places: 24, Sheds: true},
 		"one barely passed":  {PerSecond: 65, Places: 24, Sheds: true},
@@ -20,10 +22,12 @@ func TestHoldsAreBoundedWhereP99MayRiseToo(t *testing.T) {
 	} {
 		s.Processes, s.Plan, s.SlowerP99 = 1, longPlan, true
 		o := s.Run(1, newRoom)
-		if t.Logf("%s: %+v", name, o); o.Refused > 0.006 || o.P99 > 2*longPlan || o.Enhanced < 0.001 {
+		if t.Logf("%s: %+v", name, o); o.Refused > 0.002 || o.P99 > 2*longPlan || o.Enhanced < 0.001 {
 			t.Errorf("%s: requests were shed or queued, or too few plans were served", name)
 		}
+		refused = refused || o.Refused > 0
 	}
+	knownbug.Shows(t, refused, "a limit over baseline's peak shows only by refusing requests")
 }
 
 func TestCallersThatMeetNoLimitKeepTheirPlansWhereP99MayRise(t *testing.T) {
@@ -45,7 +49,17 @@ func TestSingleWorkersDoNotQueueWhereP99MayRise(t *testing.T) {
 	knownbug.Shows(t, o.P99 > 2*longPlan, "a worker with a queue looks like one caller that waits for each reply")
 }
 
+// It fails outright if a request is shed once the limit has been found and tried again.
 func TestNoRequestIsShedBeforeALimitIsFound(t *testing.T) {
-	o := roomtest.Service{PerSecond: 200, Processes: 1, Places: 24, Sheds: true, Plan: longPlan, SlowerP99: true}.Run(1, newRoom)
-	knownbug.Shows(t, o.Refused > 0, "a limit over baseline's peak shows only by refusing requests")
+	const lasts, settled = 45 * time.Minute, 15 * time.Minute
+	refused := false
+	for _, perSecond := range []float64{65, 200} {
+		s := roomtest.Service{PerSecond: perSecond, Requests: int(perSecond * lasts.Seconds()), Processes: 1, Places: 24, Sheds: true, Plan: longPlan, SlowerP99: true}
+		o := s.Run(1, newRoom)
+		if o.LastRefused > settled || o.Enhanced < 0.2 {
+			t.Errorf("at %v a second: %+v", perSecond, o)
+		}
+		refused = refused || o.Refused > 0
+	}
+	knownbug.Shows(t, refused, "a limit over baseline's peak shows only by refusing requests")
 }

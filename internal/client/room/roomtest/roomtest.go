@@ -2,6 +2,7 @@
 package roomtest
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -24,6 +25,8 @@ type Rule interface {
 // Service gets requests at random. Its baselines have a median of 20 ms and a p99 of 80 ms.
 type Service struct {
 	PerSecond float64
+	// Requests is how many come in all. Zero means 50,000.
+	Requests int
 	// Paced requests come at even intervals.
 	Paced bool
 	// Callers, unless zero, send all the requests instead. Each waits for its reply, and then for about Pause.
@@ -49,10 +52,12 @@ type Service struct {
 type Outcome struct {
 	P99                       time.Duration
 	Refused, Enhanced, Wasted float64
+	// LastRefused is how long after the start that was.
+	LastRefused time.Duration
 }
 
 // Where p99 may rise, plans begin gradually over the first warmUp requests, as in a safe start.
-const requests, warmUp = 50000, 500
+const warmUp = 500
 
 type event struct {
 	at mono.Time
@@ -86,6 +91,7 @@ type run struct {
 
 // Run gives each process a new rule. A seed always brings the same requests.
 func (s Service) Run(seed uint64, newRule func() Rule) Outcome {
+	s.Requests = cmp.Or(s.Requests, 50000)
 	r := &run{Service: s, random: rand.New(rand.NewPCG(seed, 0)), other: rand.New(rand.NewPCG(seed, 1))}
 	for range s.Processes {
 		r.processes = append(r.processes, &process{Rule: newRule()})
@@ -93,7 +99,7 @@ func (s Service) Run(seed uint64, newRule func() Rule) Outcome {
 	for i := range s.Callers {
 		r.after(time.Duration(i)*s.Stagger, r.callAgain)
 	}
-	for next := mono.Time(0); s.Callers == 0 && r.sent < requests; r.arrive() {
+	for next := mono.Time(0); s.Callers == 0 && r.sent < r.Requests; r.arrive() {
 		gaps := 1.0
 		if !s.Paced {
 			gaps = r.random.ExpFloat64()
@@ -107,10 +113,13 @@ func (s Service) Run(seed uint64, newRule func() Rule) Outcome {
 	return r.Outcome
 }
 
+// one is a request's share.
+func (r *run) one() float64 { return 1 / float64(r.Requests) }
+
 func (r *run) callAgain() {
 	const trip = 5 * time.Microsecond
 	r.after(time.Duration((0.5+r.other.Float64())*float64(r.Pause+trip)), func() {
-		if r.sent < requests {
+		if r.sent < r.Requests {
 			r.arrive()
 		}
 	})
@@ -124,7 +133,7 @@ func (r *run) arrive() {
 		r.after(time.Duration(r.random.ExpFloat64()*float64(r.Other)), func() { p.Leave(r.now, &seat, 0) })
 	}
 	if r.accept(); r.Sheds && len(r.queue) > 0 {
-		r.queue, r.Refused = nil, r.Refused+1.0/requests
+		r.queue, r.Refused, r.LastRefused = nil, r.Refused+r.one(), r.now.Sub(0)
 	}
 }
 
@@ -180,7 +189,7 @@ func (r *run) serve(p *process, q request) {
 			reply()
 		case r.Plan <= q.baseline:
 			p.Ahead(seat.Place)
-			r.Enhanced += 1.0 / requests
+			r.Enhanced += r.one()
 			reply()
 		default:
 			r.hold(p, q, seat.Place, reply)
@@ -192,7 +201,7 @@ func (r *run) hold(p *process, q request, place room.Place, reply func()) {
 	h, over := &room.Hold{Start: r.now.Add(-q.baseline), Place: place, PastPeak: r.SlowerP99}, false
 	end := func(as *float64) {
 		if !over {
-			over, *as = true, *as+1.0/requests
+			over, *as = true, *as+r.one()
 			p.Unhold(r.now, h)
 			reply()
 		}
@@ -201,6 +210,6 @@ func (r *run) hold(p *process, q request, place room.Place, reply func()) {
 		r.after(r.Plan-q.baseline, func() { end(&r.Enhanced) })
 		return
 	}
-	r.Wasted += 1.0 / requests
+	r.Wasted += r.one()
 	reply()
 }
