@@ -131,18 +131,38 @@ func (v *valve) forward(ctx context.Context, to string) {
 // The replica's heartbeats go on, so nothing but the SDK's own bounds protects the client.
 func TestAReplicaThatReadsNothingCostsNoRequestAndNoMemory(t *testing.T) {
 	slowtest.Sweep(t)
-	const attempts, payload = 1000, 256 << 10
+	t.Run("with few slots", func(t *testing.T) {
+		const attempts, payload = 1000, 256 << 10
+		if grown := callReplicaThatReadsNothing(t, 32, attempts, payload)(); grown > attempts*payload/10 {
+			t.Errorf("the heap grew by %d MB", grown>>20)
+		}
+	})
+	// Only the limits on queued bytes bound these calls. Some are still on their way to the relay as their plans end.
+	t.Run("with a slot for every call", func(t *testing.T) {
+		const attempts, payload = 150, 2 << 20
+		grown := callReplicaThatReadsNothing(t, 1000, attempts, payload)
+		// After 10 s the relay hangs up, which would free a queue of any length.
+		for end := time.Now().Add(8 * time.Second); grown() > attempts*payload/10; time.Sleep(10 * time.Millisecond) {
+			if time.Now().After(end) {
+				t.Fatalf("the heap grew by %d MB", grown()>>20)
+			}
+		}
+	})
+}
+
+// callReplicaThatReadsNothing leaves its cluster running, and returns how far the heap has grown since the replica last read.
+func callReplicaThatReadsNothing(t *testing.T, slots, attempts, payload int) (grown func() int64) {
 	relays := []string{startServer(t, clusterConfig).RelayAddr()}
 	v, behind := &valve{Listener: listen(t)}, listen(t)
-	defer v.Close()
+	t.Cleanup(func() { _ = v.Close() })
 	_ = behind.Close() // Its port is for the gate.
 	replica, err := gate.New(gate.Config{
-		Pool: "model", Slots: 32, Listen: behind.Addr().String(), Advertise: v.Addr().String(), Relays: relays, Logger: silent,
+		Pool: "model", Slots: slots, Listen: behind.Addr().String(), Advertise: v.Addr().String(), Relays: relays, Logger: silent,
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer replica.Close()
+	t.Cleanup(func() { _ = replica.Close() })
 	replica.HandleOpaque(func(context.Context, string, []byte) ([]byte, error) { return nil, nil })
 	go v.forward(t.Context(), behind.Addr().String())
 
@@ -154,7 +174,7 @@ func TestAReplicaThatReadsNothingCostsNoRequestAndNoMemory(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer client.Close()
+	t.Cleanup(func() { _ = client.Close() })
 	var attempted atomic.Int64
 	request := func() (ebb.Result[string], error) {
 		return ebb.Do(t.Context(), client, ebb.Request{},
@@ -179,12 +199,10 @@ func TestAReplicaThatReadsNothingCostsNoRequestAndNoMemory(t *testing.T) {
 			})
 		}
 		callers.Wait()
-		return attempted.Load() >= attempts
+		return attempted.Load() >= int64(attempts)
 	})
 	eventually(t, "the plans' goroutines ended", func() bool { return runtime.NumGoroutine() < goroutines+attempts/10 })
-	if grown := liveHeap() - heap; grown > attempts*payload/10 {
-		t.Errorf("the heap grew by %d MB", grown>>20)
-	}
+	return func() int64 { return liveHeap() - heap }
 }
 
 func TestAServerRestartsUnderAllItsClientsInBoundedMemory(t *testing.T) {

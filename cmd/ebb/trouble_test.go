@@ -46,6 +46,51 @@ func awaitCause(t *testing.T, server, kind, words string) {
 	t.Log(expect(t, 0, words, "status", "--server", server))
 }
 
+// A cell would borrow a replica, but is lent no reserved host.
+func TestACellThatHasLostItsGatesIsExplained(t *testing.T) {
+	slowtest.Sweep(t)
+	t.Parallel()
+	pilot := startPilot(t, writeFile(t, "ebb.yaml", strings.Replace(modelConfig, "opportunistic", "reserved", 1)), transport.Config{})
+	relays, gates := []string{pilot.Relay}, map[string]*gate.Gate{}
+	for _, cell := range []string{"east", "west"} {
+		gates[cell] = must(gate.New(gate.Config{Pool: "model", Cell: cell, Slots: 32, Relays: relays, Logger: quiet}))
+		defer gates[cell].Close()
+		ebbhttp.Register(gates[cell], http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	}
+	var fronts []*service
+	for _, cell := range []string{"east", "east", "east", "west"} {
+		fronts = append(fronts, startServiceOf(t, ebb.Config{Relays: relays, Cell: cell, Logger: quiet, Script: script.Script{Unstalled: true}}, callOverHTTP))
+	}
+	for _, front := range fronts {
+		awaitMore(t, "replies from each cell's gate", &front.enhanced, 20)
+	}
+	_ = gates["east"].Close()
+
+	cluster := must(admin.Dial(transport.Config{}, []string{pilot.Server}))
+	defer cluster.Close()
+	count := func() (hostless, all float64) {
+		for _, front := range fronts {
+			for _, c := range front.Stats().Requests {
+				if all += float64(c.N); c.Reason == "no_capacity" {
+					hostless += float64(c.N)
+				}
+			}
+		}
+		return hostless, all
+	}
+	eventually(t, "explain to blame the gates for the requests that find no host", func() bool {
+		hostlessBefore, allBefore := count()
+		awaitMore(t, "requests", &fronts[0].requests, 300)
+		hostless, all := count()
+		share := (hostless - hostlessBefore) / (all - allBefore)
+		why, _ := cluster.Explain(t.Context(), "better")
+		t.Logf("%.2f of requests found no host, and explain gives %v", share, why)
+		causes := why.GetConstraints()
+		return share > 0.5 && len(causes) > 0 && causes[0].Kind == "gates" && strings.Contains(causes[0].Detail, "No host") && causes[0].Share > 0.75*share
+	})
+	t.Log(expect(t, 0, "No host", "explain", "--plan", "better", "--server", pilot.Server))
+}
+
 func TestAModelThatAnswers404ReadsAsThat(t *testing.T) {
 	slowtest.Sweep(t)
 	t.Parallel()

@@ -14,3 +14,5 @@ Under `ebb limit`, the line for refusals names the limit, which may bind in one 
 **Test.** `TestRequestsOfACellWithNoGateAreExplained`, `TestAnotherServicesEmptyCellIsNoCause` and `TestRefusalsUnderALimitNameIt` in `internal/control/policy`.
 
 **Cost.** None.
+
+**On real processes:** The tester's script can no longer empty a cell, which now borrows a replica. `TestACellThatHasLostItsGatesIsExplained` in `cmd/ebb` uses a reserved pool, which is not lent. As in the script, over half of requests must find no host by the clients' own counts. `explain` must put three quarters of those down to the gates, on its first line, where the script asked for half on any line.

@@ -13,3 +13,6 @@ In a profiled run, 1,000 attempts took 248,000 requests and the heap grew by 49 
 
 **Second fix:** The client is scripted to attempt every plan, so nothing depends on prices and nothing reaches the ledger. The attempts, payload and bounds are the same, and now come within seconds. The background load is gone.
 Six copies on three cores passed 24 runs of 24, and the heap grew by at most 6 MB. A client that is patched to keep its sent frames fails, with 260 MB.
+
+**It did not try the queues' limits.** With those on queued, held and unseen bytes all lifted, the heap grew by only 15 MB and the test passed, since the replica's 32 slots bounded the calls. A second case gives the replica a slot for every call, and calls of 2 MiB. It grows by 97 MB with the limits lifted, and by under 5 MB with them.
+Measured at once, it failed 3 runs of 20 under `-race`, probably for calls that were still on their way. Given a minute, it passed with no limits, since all was freed after 10 s. It waits for up to 8 s.
