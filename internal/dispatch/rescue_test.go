@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/lanternfeed/ebb/internal/base/knownbug"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -129,4 +130,17 @@ func TestAStepWithTimeForOneTryGoesToAReplicaOnlyIfItsOwnPoolIsBusy(t *testing.T
 	if !slices.Equal(pools, []string{"serving", "serving", "model"}) {
 		t.Errorf("with two idle cores of their own, three steps went to %v", pools)
 	}
+}
+
+func TestAStageIsNotRefusedWhileItsOtherPoolIsIdle(t *testing.T) {
+	r := newRig(t)
+	stage := on("serving")
+	stage.Or, stage.CostNs = "model", int64(10*ms)
+	refused := false
+	for id := uint64(1); id <= 20 && !refused; id++ {
+		r.send(id, r.order(stage), through(0))
+		refused = r.about(id).GetVerdict() == pb.Verdict_VERDICT_BUSY
+	}
+	idle := len(r.gates[replica1].jobs)+len(r.gates[replica2].jobs) == 0
+	knownbug.Shows(t, refused && idle, "a plan that has not begun waits only at the cheaper pool, or at the first on a tie")
 }
