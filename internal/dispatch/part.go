@@ -223,6 +223,9 @@ func (c *Cell) attend(p *part) {
 			c.feed(p.leg().or)
 		}
 	}
+	if !o.begun && c.now >= p.startBy {
+		c.spill(p)
+	}
 	giveUp := p.finishBy
 	switch {
 	case !o.begun:
@@ -235,6 +238,21 @@ func (c *Cell) attend(p *part) {
 	} else if !o.over {
 		c.wakeBy(o, min(giveUp, p.rescueAt))
 	}
+}
+
+// spill sends a plan that would be refused to a replica of its stage's other pool, if one is ready and no other work waits for it.
+func (c *Cell) spill(p *part) (sent bool) {
+	or := p.leg().or
+	if !or.hasReplicas() || len(or.queue) > 0 || p.queuedAt == or {
+		return false
+	}
+	h, _ := c.pick(or, p)
+	if h == nil {
+		return false
+	}
+	p.rescueAt = Never
+	c.bind(p, h)
+	return true
 }
 
 // strand is for a part whose site has no host left that takes work.

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/lanternfeed/ebb/internal/base/knownbug"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -141,6 +140,18 @@ func TestAStageIsNotRefusedWhileItsOtherPoolIsIdle(t *testing.T) {
 		r.send(id, r.order(stage), through(0))
 		refused = r.about(id).GetVerdict() == pb.Verdict_VERDICT_BUSY
 	}
-	idle := len(r.gates[replica1].jobs)+len(r.gates[replica2].jobs) == 0
-	knownbug.Shows(t, refused && idle, "a plan that has not begun waits only at the cheaper pool, or at the first on a tie")
+	if first, second := len(r.gates[replica1].jobs), len(r.gates[replica2].jobs); !refused || first != 1 || second != 1 {
+		t.Errorf("the replicas got %d and %d jobs, and a plan was refused once they were busy: %v", first, second, refused)
+	}
+}
+
+func TestAStageThatWasPricedOnReplicasDoesNotSpillOntoReservedHosts(t *testing.T) {
+	r := newRig(t)
+	stage := on("model")
+	stage.Or, stage.CostNs = "serving", int64(10*ms)
+	for id := uint64(1); id <= 20; id++ {
+		r.send(id, r.order(stage), through(0))
+	}
+	r.wait(100 * ms)
+	r.expectNoJobs(reserved1, reserved2)
 }

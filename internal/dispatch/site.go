@@ -177,16 +177,18 @@ func (c *Cell) shed(s *site) {
 	if sum.hosts == 0 {
 		return
 	}
-	var late []*order
+	var late []*part
 	ahead := sum.blocked + sum.owed
 	for _, p := range s.queue {
 		if !p.order.begun && c.now.Add(scale(ahead, shedShare/sum.spare)) > p.startBy {
-			late = append(late, p.order)
+			late = append(late, p)
 			continue
 		}
 		ahead += scale(p.cost, sum.pace) + sum.perJob
 	}
-	for _, o := range late {
-		c.drop(o)
+	for _, p := range late {
+		if o := p.order; !o.over && !o.begun && !c.spill(p) {
+			c.drop(o)
+		}
 	}
 }
