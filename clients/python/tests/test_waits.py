@@ -9,6 +9,7 @@ import queue
 import socket
 import threading
 import time
+import types
 
 import anyio
 import httpx
@@ -39,9 +40,32 @@ def busy_pool():
 
 
 def in_a_wrapper(code):
-    """Hides that the work has the plan's context."""
     context = contextvars.copy_context()
     return lambda: context.run(code)
+
+
+def hidden(code):
+    """Keeps the plan's context where Ebb does not look for it."""
+    request = types.SimpleNamespace(context=contextvars.copy_context())
+    return lambda: request.context.run(code)
+
+
+class Job:
+    def __init__(self, code):
+        self.context, self.code = contextvars.copy_context(), code
+
+    def run(self):
+        self.context.run(self.code)
+
+
+class CallableJob(Job):
+    __call__ = Job.run
+
+
+class JobThread(Job, threading.Thread):
+    def __init__(self, code):
+        threading.Thread.__init__(self)
+        super().__init__(code)
 
 
 @pytest.mark.parametrize(
@@ -56,7 +80,7 @@ def in_a_wrapper(code):
 def test_a_plan_that_stops_waiting_for_a_queued_job_is_unfinished(agent, client, meanwhile, busy_pool, give_up):
     def plan():
         with contextlib.suppress(*TIMEOUTS):
-            give_up(busy_pool.submit(in_a_wrapper(a_step_on_a_thread)))
+            give_up(busy_pool.submit(hidden(a_step_on_a_thread)))
 
     assert unfinished_steps(agent, client, meanwhile, plan) == GAVE_UP
 
@@ -73,7 +97,7 @@ def test_a_plan_that_only_polls_a_queued_job_is_unfinished(agent, client, meanwh
 def test_a_plan_that_leaves_a_thread_before_its_step_is_unfinished(agent, client, meanwhile, after_the_test, joins):
     def plan():
         if joins:
-            (thread := threading.Thread(target=in_a_wrapper(after_the_test.wait))).start()
+            (thread := threading.Thread(target=hidden(after_the_test.wait))).start()
             thread.join(0)
         else:
             start_thread(after_the_test.wait)
@@ -81,33 +105,137 @@ def test_a_plan_that_leaves_a_thread_before_its_step_is_unfinished(agent, client
     assert unfinished_steps(agent, client, meanwhile, plan) == GAVE_UP
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/bug-timed-out-queued-job-served-in-part.md")
-def test_a_plan_that_gives_up_on_hidden_work_through_a_queue_is_unfinished(agent, client, meanwhile, busy_pool):
+def run_in(context, code):
+    context.run(code)
+
+
+@pytest.mark.parametrize(
+    "start",
+    [
+        lambda pool, code: pool.submit(in_a_wrapper(code)),
+        lambda pool, code: pool.submit(functools.partial(functools.cache(in_a_wrapper(code)))),
+        lambda pool, code: pool.submit(lambda context=contextvars.copy_context(): context.run(code)),  # noqa: B008
+        lambda pool, code: pool.submit(run_in, contextvars.copy_context(), code),
+        lambda pool, code: pool.submit(run_in, context=contextvars.copy_context(), code=code),
+        lambda pool, code: pool.submit(Job(code).run),
+        lambda pool, code: pool.submit(CallableJob(code)),
+        lambda _, code: threading.Thread(target=in_a_wrapper(code)).start(),
+        lambda _, code: threading.Thread(target=run_in, args=(contextvars.copy_context(), code)).start(),
+        lambda _, code: JobThread(code).start(),
+    ],
+)
+def test_a_plan_that_gives_up_on_wrapped_work_is_unfinished(agent, client, meanwhile, busy_pool, after_the_test, start):
     def plan():
         results = queue.SimpleQueue()
-        busy_pool.submit(in_a_wrapper(lambda: results.put(a_step_on_a_thread())))
+        start(busy_pool, lambda: results.put(after_the_test.wait()))
         with contextlib.suppress(queue.Empty):
             results.get(timeout=0)
 
+    assert unfinished_steps(agent, client, meanwhile, plan) == GAVE_UP
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/bug-timed-out-queued-job-served-in-part.md")
+def test_a_plan_that_gives_up_on_hidden_work_through_a_queue_is_unfinished(agent, client, meanwhile):
+    def plan():
+        results = queue.SimpleQueue()
+        for_a_busy_worker.put(in_a_wrapper(lambda: results.put(a_step_on_a_thread())))
+        with contextlib.suppress(queue.Empty):
+            results.get(timeout=0)
+
+    for_a_busy_worker = queue.SimpleQueue()
     assert unfinished_steps(agent, client, meanwhile, plan)[0] == 1
 
 
-@pytest.mark.parametrize("shielded", [False, True])
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/bug-task-that-gave-up-is-served.md")
-def test_a_plan_whose_task_has_given_up_on_a_job_is_unfinished(agent, meanwhile, busy_pool, shielded):
+def test_a_plan_may_leave_an_idle_executor_that_has_its_context(agent, client, meanwhile):
+    def adopt(context):
+        for variable, value in context.items():
+            variable.set(value)
+
+    def plan():
+        pools.append(concurrent.futures.ThreadPoolExecutor(initializer=adopt, initargs=(contextvars.copy_context(),)))
+        return pools[0].submit(a_step_on_a_thread).result()
+
+    pools = []
+    assert unfinished_steps(agent, client, meanwhile, plan) == (0, "")
+    pools[0].shutdown()
+
+
+class LazyProxy:
+    def __getattribute__(self, name):
+        raise AssertionError(name)
+
+    def __call__(self):
+        pass
+
+
+def test_an_asyncio_plan_may_leave_jobs_that_lack_its_context(agent, meanwhile, busy_pool):
+    async def plan():
+        def again():
+            return again, unset
+
+        loop, task = asyncio.get_running_loop(), asyncio.current_task()
+        busy_pool.submit(again)
+        busy_pool.submit(LazyProxy())
+        busy_pool.submit(in_baseline)
+        busy_pool.submit(contextvars.Context().run, len, dict.fromkeys(range(1000)))
+        busy_pool.submit(lambda: loop.call_soon_threadsafe(task.done))
+        busy_pool.submit(loop.call_soon_threadsafe, task.add_done_callback, print)
+        unset = None
+
+    in_baseline = in_a_wrapper(list)
+    assert judged_under_asyncio(agent, meanwhile, plan) == (0, "")
+
+
+async def its_error(task):
+    return task.exception()
+
+
+@pytest.mark.parametrize("raises", [False, True])
+@pytest.mark.parametrize(
+    ("has_ended", "take"),
+    [
+        (False, lambda task: task),
+        (False, asyncio.shield),
+        (True, lambda task: task),
+        (True, asyncio.shield),
+        (True, asyncio.gather),
+        (True, lambda task: asyncio.wait_for(task, PATIENCE)),
+        (True, lambda task: asyncio.sleep(0, task.result())),
+        (True, its_error),
+    ],
+)
+def test_a_plan_whose_task_has_given_up_on_a_job_is_unfinished(agent, meanwhile, busy_pool, has_ended, take, raises):
     async def give_up():
         job = busy_pool.submit(contextvars.copy_context().run, a_step_on_a_thread)
-        with contextlib.suppress(*TIMEOUTS):
+        with contextlib.suppress(*() if raises else TIMEOUTS):
             job.result(0)
         job.cancel()
 
     async def plan():
         task = asyncio.create_task(give_up())
-        if not shielded:
-            await asyncio.sleep(0)  # It ends before it is awaited.
-        await (asyncio.shield(task) if shielded else task)
+        if has_ended:
+            await asyncio.sleep(0)
+        with contextlib.suppress(*TIMEOUTS):
+            await take(task)
 
-    assert judged_under_asyncio(agent, meanwhile, plan)[0] == 1
+    assert judged_under_asyncio(agent, meanwhile, plan) == GAVE_UP
+
+
+def test_a_plan_may_take_a_task_that_has_left_work_in_the_background(agent, meanwhile, busy_pool):
+    async def log():
+        busy_pool.submit(contextvars.copy_context().run, print)
+
+    async def fill():
+        background.append(asyncio.create_task(asyncio.to_thread(time.sleep, 0.1)))
+        background.append(asyncio.create_task(log()))
+        background[-1].add_done_callback(lambda done: done.exception() or done.result())
+        await a_step()
+
+    async def plan():
+        await asyncio.shield(fill())
+
+    background = []
+    assert judged_under_asyncio(agent, meanwhile, plan) == (0, "")
 
 
 def test_a_plan_whose_hidden_work_has_begun_a_step_after_its_return_is_not_started_again(agent, client, meanwhile):
@@ -153,7 +281,7 @@ async def queued_step():
         lambda _: asyncio.create_task(queued_step()),
         lambda _: asyncio.gather(queued_step()),
         lambda _: asyncio.shield(queued_step()),
-        lambda pool: asyncio.get_running_loop().run_in_executor(pool, in_a_wrapper(a_step_on_a_thread)),
+        lambda pool: asyncio.get_running_loop().run_in_executor(pool, hidden(a_step_on_a_thread)),
     ],
 )
 def test_an_asyncio_plan_that_stops_waiting_for_queued_work_is_unfinished(agent, meanwhile, busy_pool, start):

@@ -19,6 +19,7 @@ class Hand:
         self._threads: list[int] = []
         self._maker = in_hand.get(None) if loop else None
         self.awaited = loop is None  # by the plan
+        self.asked = False  # whether a plan has asked how the task ended, which it may do without ever waiting
         self.shielded = self.has_callback = self.joined_by_baseline = self.began_in_time = False
         self.open_steps = 0
         self.other_waits = 0  # how often the task has waited for what is neither a step nor a task of a plan
@@ -76,6 +77,12 @@ class Hand:
     def is_background(self) -> bool:
         """Reports whether the plan has only started the present work, as it may a batcher, and never waited for it."""
         return any(hand.began_in_time and not hand.awaited for hand in self._with_makers())
+
+    def reaches_the_plan(self) -> bool:
+        """Reports whether the plan may use the present work's result, and so needs whatever that work has needed."""
+        return all(
+            hand.awaited or hand.shielded or hand.asked or not hand.began_in_time for hand in self._with_makers()
+        )
 
 
 in_hand: ContextVar[Hand] = ContextVar("ebb_in_hand")

@@ -141,7 +141,7 @@ class Scope:
         if error is not None:
             self.run.blame(error)
         needed, self._needed = self._needed.copy(), {}
-        given_up = any(not hand.is_background() and not has_run() for (_, hand), has_run in needed.items())
+        given_up = any(hand.reaches_the_plan() and not has_run() for (_, hand), has_run in needed.items())
         run, unfinished = self.run, len(self._unfinished)
         if left := len(self._answered - self.hand.answers):
             self.run.blame(PlanError("ebb: the plan returned without awaiting a task, job or thread that made a step"))

@@ -128,10 +128,19 @@ def _give_to_waiters(future: asyncio.Future[Any], answers: set[int]) -> None:
             _put_into(cells["outer"].cell_contents, answers)
 
 
+class _Asked(asyncio.Future[T]):
+    """A future whose `await` always calls `result`, which asyncio's own skips."""
+
+    def __await__(self) -> Generator[Any, None, T]:
+        if not self.done():
+            yield from super().__await__()
+        return self.result()
+
+
 _AsyncioGathering: Any = vars(asyncio.tasks)["_GatheringFuture"]
 
 
-class _Gathering(_AsyncioGathering):  # type: ignore[misc]
+class _Gathering(_Asked[object], _AsyncioGathering):  # type: ignore[misc]
     """The future of a `gather`, which holds its tasks' answers until its own result is taken."""
 
     answers: set[int]
@@ -139,10 +148,6 @@ class _Gathering(_AsyncioGathering):  # type: ignore[misc]
     def set_result(self, value: object) -> None:
         _give_to_waiters(self, self.answers)  # A task that already awaits it will not ask.
         super().set_result(value)
-
-    def __await__(self) -> Generator[Any, None, object]:
-        yield from super().__await__()
-        return self.result()
 
     def result(self) -> object:
         value = super().result()
@@ -161,7 +166,7 @@ def _note_cancellation(run: Run) -> None:
     run.blame(PlanError("ebb: the plan cancelled one of its tasks, or let it time out"))
 
 
-class _Job(asyncio.Future[T]):
+class _Job(_Asked[T]):
     """A loop's future for an executor's job, which holds its answers until this one's result is taken."""
 
     def __init__(self, job: "concurrent.futures.Future[T]", run: Run, loop: asyncio.AbstractEventLoop) -> None:
@@ -172,10 +177,6 @@ class _Job(asyncio.Future[T]):
         if (waiter := waiter_behind(callback)) != "_chain_future":
             _note_wait(self, waiter)
         super().add_done_callback(callback, context=copy_context() if context is None else context)
-
-    def __await__(self) -> Generator[Any, None, T]:
-        yield from super().__await__()
-        return self.result()
 
     def result(self) -> T:
         value = super().result()
@@ -188,7 +189,7 @@ class _Job(asyncio.Future[T]):
         return super().cancel(msg)
 
 
-class PlanTask(asyncio.Task[T]):
+class PlanTask(_Asked[T], asyncio.Task[T]):
     """Its answers pass to the task that takes its result. In any other case they stay here, which fails the plan.
 
     A done-callback runs whether or not the plan still waits, so it takes nothing. Those of asyncio itself do,
@@ -217,17 +218,15 @@ class PlanTask(asyncio.Task[T]):
         _note_wait(self, waiter)
         super().add_done_callback(callback, context=copy_context() if context is None else context)
 
-    def __await__(self) -> Generator[Any, None, T]:
-        yield from super().__await__()
-        return self.result()
-
     def result(self) -> T:
+        self.hand.asked |= _cpu.in_turn()
         value = super().result()
         self._taken |= _pass_on(self.hand.answers, sys._getframe(1))
         return value
 
     def exception(self) -> BaseException | None:
         """A task group asks only this of its tasks."""
+        self.hand.asked |= _cpu.in_turn()
         error, asker = super().exception(), sys._getframe(1)
         if error is None and asker.f_globals.get("__name__") in ("asyncio.taskgroups", _jobs.ANYIO):
             self._taken |= _pass_on(self.hand.answers, asker)

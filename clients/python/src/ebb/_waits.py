@@ -3,8 +3,7 @@
 It wraps the classes' methods, since all that may happen before the work has made a step.
 """
 
-import concurrent.futures
-import contextvars
+import concurrent.futures.thread
 import functools
 import sys
 import threading
@@ -13,6 +12,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any
 
 from . import _jobs
+from ._carried import contexts_in
 from ._plan import current
 
 _GIVEN_UP = "_ebb_given_up"
@@ -35,10 +35,9 @@ def _need_thread(thread: threading.Thread) -> None:
         scope.needs(thread, lambda: not thread.is_alive())
 
 
-def _may_make_steps(code: object) -> bool:
-    """Reports whether code is the `run` of a context that was copied in a plan."""
-    context = getattr(code.func if isinstance(code, functools.partial) else code, "__self__", None)
-    return isinstance(context, contextvars.Context) and context.get(current) is not None
+def _may_make_steps(*work: object) -> bool:
+    """Reports whether a plan is starting work that carries a context which was copied in a plan."""
+    return current.get() is not None and any(each.get(current) is not None for each in contexts_in(*work))
 
 
 def _watch_submissions() -> None:
@@ -47,7 +46,7 @@ def _watch_submissions() -> None:
     @functools.wraps(earlier)
     def submit(self: ThreadPoolExecutor, code: Callable[..., Any], /, *args: Any, **options: Any) -> "Future[Any]":
         job = earlier(self, code, *args, **options)
-        if _may_make_steps(code):
+        if _may_make_steps(code, args, options):
             _need_job(job)
         return job
 
@@ -89,7 +88,8 @@ def _watch_threads() -> None:
 
     @functools.wraps(earlier_start)
     def start(self: threading.Thread) -> None:
-        if _may_make_steps(getattr(self, "_target", None)):
+        # An executor's thread may be given the context through its initializer, and only its jobs must end.
+        if getattr(self, "_target", None) is not concurrent.futures.thread._worker and _may_make_steps(self):
             _need_thread(self)
         earlier_start(self)
 
