@@ -21,6 +21,7 @@ class Hand:
         self.awaited = loop is None  # by the plan
         self.asked = False  # whether a plan has asked how the task ended, which it may do without ever waiting
         self.shielded = self.has_callback = self.joined_by_baseline = self.began_in_time = False
+        self.blocked_baselines: set[int] = set()  # their threads, each waiting on a future or event that this has made
         self.open_steps = 0
         self.other_waits = 0  # how often the task has waited for what is neither a step nor a task of a plan
         self._makers_other_waits = self._maker.other_waits if self._maker else 0
@@ -64,7 +65,7 @@ class Hand:
     def may_be_shared(self) -> bool:
         """Reports whether the present work's result can leave the plan, so that baseline may come to wait for it."""
         leaves = any(hand.shielded or hand._answers_by_another_way() for hand in self._with_makers())
-        return leaves or self.baseline_waits() or self._is_borrowed()
+        return leaves or bool(self.blocked_baselines) or self.baseline_waits() or self._is_borrowed()
 
     def may_be_a_batcher(self) -> bool:
         """Reports whether baseline may get the present work's results unseen. It awaits a shielded task."""

@@ -69,15 +69,15 @@ class Read(contextlib.ExitStack):
             self._wake()
 
     def begin(self) -> None:
-        if self._turn and not self._hand.may_be_shared():
-            self._turn.take()
-            return
         try:
             if self._turn:
                 self._turn.take()
         except PlanError as cause:
-            error = PlanError(f"ebb: a read that baseline may share had no turn, and was made without one: {cause}")
-            self.__exit__(PlanError, error, None)
+            why = f"ebb: a read that baseline may share had no turn, and was made without one: {cause}"
+            error = PlanError(why) if self._hand.may_be_shared() else cause
+            self.__exit__(type(error), error, error.__traceback__)
+            if error is cause and not self._hand.may_be_shared():  # Other threads ran while the agent was told.
+                raise
             if not self._hand.baseline_waits():
                 self._scope.run.ration.spend()
         if self._hand.baseline_waits():

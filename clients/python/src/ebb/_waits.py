@@ -11,7 +11,7 @@ from collections.abc import Callable, Collection
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any
 
-from . import _jobs
+from . import _flights, _jobs
 from ._carried import contexts_in
 from ._plan import current
 
@@ -23,6 +23,7 @@ def watch() -> None:
     _watch_submissions()
     _watch_futures()
     _watch_threads()
+    _flights.watch()
 
 
 def _need_job(job: "Future[Any]") -> None:

@@ -1,0 +1,134 @@
+"""Single flights on threads: one read, whose result or error goes to every request that waits for it."""
+
+import concurrent.futures
+import contextlib
+import queue
+import threading
+import time
+
+import pytest
+from conftest import PATIENCE
+from test_client import a_read_on_a_thread, do
+
+import ebb
+from ebb import _wire
+
+
+class EventFlight:
+    """Is the part of a Future that a single flight needs."""
+
+    def __init__(self):
+        self._done, self._error = threading.Event(), None
+        self._condition = self._done._cond
+
+    def set_result(self, value):
+        self._value = value
+        self._done.set()
+
+    def set_exception(self, error):
+        self._error = error
+        self._done.set()
+
+    def result(self, timeout):
+        assert self._done.wait(timeout)
+        if self._error:
+            raise self._error
+        return self._value
+
+
+def lead(flight, fill):
+    try:
+        flight.set_result(fill())
+    except ebb.PlanError as error:
+        flight.set_exception(error)
+
+
+def until_joined(flight):
+    give_up = time.monotonic() + PATIENCE
+    while not flight._condition._waiters:
+        assert time.monotonic() < give_up
+        time.sleep(0.001)
+
+
+def refuse(agent):
+    agent.send(_wire.REPLY, agent.expect(_wire.WORK)[0], 8, "busy", b"")
+
+
+@pytest.mark.parametrize("new_flight", [concurrent.futures.Future, EventFlight])
+@pytest.mark.parametrize("turn", ["is refused", "is late", "is asked too late"])
+def test_a_read_that_baseline_waits_for_is_made_without_its_turn(agent, client, meanwhile, new_flight, turn):
+    flights, joined = queue.SimpleQueue(), threading.Event()
+
+    def fill():
+        while turn == "is asked too late" and ebb.time_left():
+            time.sleep(0.001)
+        ebb.pause()
+        return a_read_on_a_thread()
+
+    def plan():
+        flights.put(flight := new_flight())
+        until_joined(flight)
+        joined.set()
+        lead(flight, fill)
+
+    agent.gives_turns = False
+    result = meanwhile(do, client, plan, lambda: flights.get(timeout=PATIENCE).result(PATIENCE))
+    request = agent.start_plan(cutoff=10 * PATIENCE, max_wait=0.001)
+    assert joined.wait(PATIENCE)
+    if turn == "is refused":
+        refuse(agent)
+    else:
+        if turn == "is late":
+            agent.expect(_wire.WORK)
+        agent.result(request, "late")
+    assert result.result().value == "features"
+    assert agent.expect(_wire.RETURN)[1].integer() == 1, "the plan fails instead"
+
+
+def test_a_plan_whose_shared_reads_keep_going_without_a_turn_rests(agent, client, meanwhile):
+    flights = queue.SimpleQueue()
+
+    def plan():
+        flights.put(flight := concurrent.futures.Future())
+        until_joined(flight)
+        lead(flight, a_read_on_a_thread)
+
+    agent.gives_turns = False
+    for _ in range(5):
+        result = meanwhile(do, client, plan, lambda: flights.get(timeout=PATIENCE).result(PATIENCE))
+        request = agent.start_plan()
+        refuse(agent)
+        agent.expect(_wire.RETURN)
+        agent.result(request, "failed", patience=PATIENCE)
+        assert result.result().value == "features"
+    meanwhile(do, client, plan)
+    request = agent.start_plan()
+    returned = agent.expect(_wire.RETURN)[1]
+    agent.result(request, "failed")
+    assert (returned.integer(), "resting" in returned.text()) == (0, True)
+
+
+@pytest.mark.parametrize("waiter", ["a thread outside any request", "a baseline that has given up"])
+def test_a_refused_read_that_no_baseline_waits_for_is_not_made(agent, client, meanwhile, waiter):
+    flights, given_up, made = queue.SimpleQueue(), threading.Event(), []
+
+    def plan():
+        flights.put(flight := concurrent.futures.Future())
+        if waiter == "a thread outside any request":
+            meanwhile(flight.result, PATIENCE)
+            until_joined(flight)
+        given_up.wait()
+        lead(flight, lambda: made.append(a_read_on_a_thread()))
+
+    def baseline():
+        with contextlib.suppress(concurrent.futures.TimeoutError):
+            flights.get(timeout=PATIENCE).result(0)
+        given_up.set()
+
+    agent.gives_turns = False
+    meanwhile(do, client, plan, baseline)
+    request = agent.start_plan()
+    refuse(agent)
+    agent.expect(_wire.RETURN)
+    agent.result(request, "failed")
+    assert not made
