@@ -17,7 +17,7 @@ import pytest
 from conftest import PATIENCE, PATIENT
 
 from ebb import Outcomes, outcomes
-from ebb.outcomes import _folder, _outcome, _sender, _spool
+from ebb.outcomes import _folder, _leftovers, _outcome, _sender, _spool
 
 
 class Ledger(http.server.ThreadingHTTPServer):
@@ -162,6 +162,38 @@ def test_a_saved_backlog_is_paced_too(ledger, spool):
     began, recorder = time.monotonic(), Outcomes(ledger.url)
     await_empty(spool)
     assert recorder.acknowledged == 6 * outcomes.BATCH and time.monotonic() - began >= 5 * _sender._GATHER
+
+
+def save(path, tokens):
+    path.write_text("".join(f'1 {{"token":"{token}","outcome":1}}\n' for token in tokens))
+
+
+def test_close_sends_a_saved_backlog_at_once(ledger, spool, monkeypatch):
+    monkeypatch.setattr(_leftovers, "_BETWEEN_BATCHES", 10 * PATIENCE)
+    for name in "_STALL", "_BACKLOG_AT_EXIT":
+        monkeypatch.setattr(_sender, name, PATIENCE)
+    save(spool / "1-b.outcomes", range(3 * outcomes.BATCH))
+    assert Outcomes(ledger.url).close() and len(ledger.tokens) == 3 * outcomes.BATCH and not any(spool.iterdir())
+
+
+def test_a_saved_backlog_goes_on_where_the_last_process_has_left_it(spool, caplog):
+    def batches_sent(*answers):
+        def send(batch):
+            sent.append((json.loads(batch[0].json())["token"], len(batch)))
+            return answers[len(sent) - 1]
+
+        sent = []
+        with contextlib.suppress(IndexError):  # The process ends there.
+            _leftovers.Leftovers(_folder.Folder()).send(send)
+        return sent
+
+    batch = outcomes.BATCH
+    save(spool / "1-c.outcomes", range(3 * batch + 1))
+    save(spool / "2-c.outcomes", ["later"])
+    first, second, third, rest = ("0", batch), (f"{batch}", batch), (f"{2 * batch}", batch), (f"{3 * batch}", 1)
+    assert batches_sent(True, False, True) == [first, second, third, rest]
+    assert batches_sent(True, True, True) == [second, rest, ("later", 1)]
+    assert not any(spool.iterdir()) and "damaged" not in caplog.text
 
 
 def test_background_threads_import_nothing_so_a_fork_finds_no_module_locked(ledger):

@@ -44,12 +44,14 @@ async def asgi(scope, receive, send):
     await send({"type": "http.response.body", "body": reply})
 """
 GUNICORN = "gunicorn service:app --bind fd://{fd} --no-control-socket"
+UWSGI = "uwsgi --enable-threads --die-on-term --module service:app --http-socket fd://{fd}"
 SERVERS = {
     "gunicorn": GUNICORN,
     "gunicorn's threads": GUNICORN + " --threads 4",
     "gunicorn's gevent": GUNICORN + " --worker-class gevent",
     "uvicorn": "uvicorn service:asgi --fd {fd} --lifespan off",
-    "uwsgi": "uwsgi --master --enable-threads --die-on-term --module service:app --http-socket fd://{fd}",
+    "uwsgi": UWSGI + " --master",
+    "uwsgi with no master": UWSGI,
 }
 
 

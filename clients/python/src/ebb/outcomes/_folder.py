@@ -40,7 +40,7 @@ else:
 
 
 # The second and third kinds are those of 0.4, from Python and from Java.
-_SPOOL_FILE = re.compile(r"\d+-[0-9a-f]+\.outcomes|[0-9a-f]{16}-\w{8}\.json|\w+_\d+-\d+\.jsonl")
+_SPOOL_FILE = re.compile(r"(\d+)-[0-9a-f]+\.outcomes|[0-9a-f]{16}-\w{8}\.json|\w+_\d+-\d+\.jsonl")
 # Off Linux, closing any descriptor of a file ends the process's lock on it, so none is opened twice.
 _open: PerProcess[dict[str, "File"]] = PerProcess(dict)
 
@@ -78,6 +78,10 @@ class File:
     def append(self, data: bytes) -> None:
         while data:
             data = data[os.write(self._fd, data) :]
+
+    def overwrite(self, at: int, data: bytes) -> None:
+        os.lseek(self._fd, at, os.SEEK_SET)
+        self.append(data)
 
     def delete(self) -> None:
         with contextlib.suppress(FileNotFoundError):
@@ -133,11 +137,11 @@ class Folder:
         with contextlib.suppress(FileNotFoundError):
             for place in self._places():
                 public = os.stat(place).st_mode & _OPEN_TO_ALL
-                for name in filter(_SPOOL_FILE.fullmatch, os.listdir(place)):
+                for name in filter(None, map(_SPOOL_FILE.fullmatch, os.listdir(place))):
                     with contextlib.suppress(FileNotFoundError):
-                        file = os.lstat(path := os.path.join(place, name))
+                        file = os.lstat(path := os.path.join(place, name[0]))
                         if stat.S_ISREG(file.st_mode) and (file.st_uid == _user() or not public):
-                            found.append((file.st_mtime_ns, path))
+                            found.append((int(name[1] or file.st_mtime_ns // 1000), path))
         return [path for _, path in sorted(found)]
 
 

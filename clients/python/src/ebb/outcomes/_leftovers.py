@@ -22,7 +22,16 @@ class Leftovers:
         self._earlier_files: set[str] = set()  # were there when this process began
         self._earliest: dict[bytes, Outcome] = {}  # of their values
         self.known = threading.Event()
-        self.tried = threading.Event()
+        self._tried, self._hurried = threading.Event(), threading.Event()
+        self._moved = 0.0  # when a batch last came back
+
+    def hurry(self, give_up: float, stall: float) -> None:
+        """Lifts the pace, and waits for the first try of all files, unless no batch comes back for `stall` seconds."""
+        self._moved = time.monotonic()
+        self._hurried.set()
+        while (wait := min(give_up, self._moved + stall) - time.monotonic()) > 0 and not self._tried.wait(wait):
+            pass
+        self._hurried.clear()
 
     def first_value(self, outcome: Outcome) -> Outcome:
         """Keeps an outcome from overtaking an earlier process's value for it."""
@@ -33,7 +42,7 @@ class Leftovers:
         for path in self._files():
             self._earlier_files.add(path)
             with contextlib.suppress(OSError), contextlib.closing(File(path)) as file:  # `send` reports errors.
-                for outcome in itertools.islice(parse(file.read()), _MOST_KNOWN - len(self._earliest)):
+                for _, outcome in itertools.islice(parse(file.read()), _MOST_KNOWN - len(self._earliest)):
                     self._earliest[outcome.key] = self.first_value(outcome)
             if len(self._earliest) == _MOST_KNOWN:
                 break
@@ -45,15 +54,28 @@ class Leftovers:
         for path in (paths := self._files()):
             try:
                 with contextlib.closing(File(path)) as file:
-                    left |= file.claim() and not _send_file(file, send_whole)
+                    left |= file.claim() and not self._send_file(file, send_whole)
             except (FileNotFoundError, BlockingIOError):  # It has been sent, or is this process's.
                 pass
             except OSError as error:
                 log(logging.ERROR, "ebb: cannot send the outcomes in %s: %r", path, error)
         if self._earlier_files.isdisjoint(paths):
             self._earliest = {}
-        self.tried.set()
+        self._tried.set()
         return not left
+
+    def _send_file(self, file: File, send_whole: Callable[[list[Outcome]], bool]) -> bool:
+        saved, whole = file.read(), True
+        for batch in _batches(saved, file.path):
+            if not send_whole([outcome for _, outcome in batch]):
+                whole = False
+            elif file.path.endswith(".outcomes"):  # Version 0.4 may yet read its own files.
+                _strike_out(file, saved, [place for place, _ in batch])
+            self._moved = time.monotonic()
+            self._hurried.wait(_BETWEEN_BATCHES * len(batch) / BATCH)
+        if whole:
+            file.delete()
+        return whole
 
     def _files(self) -> list[str]:
         try:
@@ -64,21 +86,20 @@ class Leftovers:
             return []
 
 
-def _send_file(file: File, send_whole: Callable[[list[Outcome]], bool]) -> bool:
-    whole = True
-    for batch in _batches(file):
-        whole &= send_whole(batch)
-        time.sleep(_BETWEEN_BATCHES * len(batch) / BATCH)
-    if whole:
-        file.delete()
-    return whole
-
-
-def _batches(file: File) -> Iterator[list[Outcome]]:
-    saved = file.read()
-    outcomes, unread = parse(saved), saved.count(b"\n")
+def _batches(saved: bytes, path: str) -> Iterator[list[tuple[slice, Outcome]]]:
+    outcomes, unread = parse(saved), saved.count(b"\n") - saved.count(b" \n")
     while batch := list(itertools.islice(outcomes, BATCH)):
         unread -= len(batch)
         yield batch
     if unread > 0:
-        log(logging.ERROR, "ebb: %d outcomes in %s are damaged, and lost", unread, file.path)
+        log(logging.ERROR, "ebb: %d outcomes in %s are damaged, and lost", unread, path)
+
+
+def _strike_out(file: File, saved: bytes, places: list[slice]) -> None:
+    """Puts spaces over answered outcomes, so that the next process goes on where this one ends."""
+    start = places[0].start
+    text = bytearray(saved[start : places[-1].stop])
+    for place in places:
+        text[place.start - start : place.stop - start] = b" " * (place.stop - place.start)
+    with contextlib.suppress(OSError):  # They are then sent again, which is safe.
+        file.overwrite(start, bytes(text))

@@ -8,9 +8,9 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 _NAME = re.compile("[a-z][a-z0-9_]{0,63}")
-# The files of 0.4 have no times, and some have spaces.
+# The files of 0.4 have no times, and some have spaces. A row of spaces was an outcome that has been answered.
 _SAVED = re.compile(
-    rb'(?:^(\d{1,18}) )?(\{"token": ?"[ !#-\[\]-~]*(?:\\(?:["\\bfnrt]|u[0-9a-f]{4})[ !#-\[\]-~]*)*", ?'
+    rb'  +|(?:^(\d{1,18}) )?(\{"token": ?"[ !#-\[\]-~]*(?:\\(?:["\\bfnrt]|u[0-9a-f]{4})[ !#-\[\]-~]*)*", ?'
     rb'(?:"outcome"|"name": ?"\w+", ?"value"):) ?(-?(?:0|[1-9]\d*)(?:\.\d+)?(?:[eE][-+]?\d+)?)\}',
     re.MULTILINE,
 )
@@ -41,8 +41,10 @@ def make(token: str, value: float, name: str | None) -> Outcome:
     return Outcome(time.time_ns() // 1000, f'{{"token":{json.dumps(token)},{field}:'.encode(), b"%r" % float(value))
 
 
-def parse(saved: bytes) -> Iterator[Outcome]:
-    """Skips whatever is not a whole outcome, such as a line that a kill has cut."""
+def parse(saved: bytes) -> Iterator[tuple[slice, Outcome]]:
+    """Gives each outcome with its place. It skips whatever is not whole, such as a line that a kill has cut."""
     for match in _SAVED.finditer(saved):
         when, key, value = match.groups()
-        yield Outcome(int(when), key, value) if when else Outcome(0, key.replace(b" ", b""), value)
+        if key:
+            outcome = Outcome(int(when), key, value) if when else Outcome(0, key.replace(b" ", b""), value)
+            yield slice(*match.span()), outcome

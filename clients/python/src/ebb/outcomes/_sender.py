@@ -131,12 +131,12 @@ class Sender:
                 break
 
     def _await_ledger(self, timeout: float) -> bool:
-        leftovers_due = time.monotonic() + min(timeout, _DISK_WITHIN)
+        leftovers_due = time.monotonic() + min(timeout, _BACKLOG_AT_EXIT)
         with self._lock:
             self._hurry(timeout)
             answered = self._changed.wait_for(lambda: not self._waiting, max(timeout, 0))
         if self._looking.locked():  # Or processes that are all brief would never send any.
-            self._leftovers.tried.wait(max(leftovers_due - time.monotonic(), 0))
+            self._leftovers.hurry(leftovers_due, _STALL)
         return answered
 
     def _hurry(self, seconds: float) -> None:

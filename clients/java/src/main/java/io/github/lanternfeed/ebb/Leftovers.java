@@ -32,6 +32,9 @@ final class Leftovers {
   private final CountDownLatch tried = new CountDownLatch(1);
   private final Semaphore lookNow = new Semaphore(0);
   private volatile boolean closed;
+  private volatile CountDownLatch hurried = new CountDownLatch(1);
+  /** When a batch last came back. */
+  private volatile long moved;
 
   Leftovers(SpoolFolder folder, Predicate<List<Outcome>> sendWhole) {
     this.folder = folder;
@@ -50,8 +53,18 @@ final class Leftovers {
     }
   }
 
-  void awaitTried(long nanos) throws InterruptedException {
-    tried.await(nanos, TimeUnit.NANOSECONDS);
+  /** Lifts the pace, and waits for the first try of all files, unless no batch comes back for stall nanoseconds. */
+  void hurry(long giveUp, long stall) throws InterruptedException {
+    moved = System.nanoTime();
+    hurried.countDown();
+    try {
+      long wait;
+      do {
+        wait = Math.min(giveUp - System.nanoTime(), moved + stall - System.nanoTime());
+      } while (wait > 0 && !tried.await(wait, TimeUnit.NANOSECONDS));
+    } finally {
+      hurried = new CountDownLatch(1);
+    }
   }
 
   void lookSoon() {
@@ -91,8 +104,8 @@ final class Leftovers {
     known.countDown();
   }
 
-  private static List<Outcome> parse(List<String> lines) {
-    return lines.stream().map(Outcome::parse).flatMap(Optional::stream).toList();
+  private static List<Outcome> parse(List<SpoolFile.Line> lines) {
+    return lines.stream().map(line -> Outcome.parse(line.text().strip())).flatMap(Optional::stream).toList();
   }
 
   private List<Path> files() {
@@ -126,21 +139,34 @@ final class Leftovers {
   }
 
   private boolean send(SpoolFile file) throws IOException, InterruptedException {
-    List<String> lines = file.lines();
-    List<Outcome> outcomes = parse(lines);
-    if (outcomes.size() < lines.size()) {
-      int damaged = lines.size() - outcomes.size();
-      Background.LOG.log(Level.ERROR, "ebb: {0} outcomes in {1} are damaged, and lost", damaged, file.path());
-    }
+    List<SpoolFile.Line> lines = file.lines();
     boolean whole = true;
-    for (int at = 0; at < outcomes.size(); at += Outcomes.BATCH) {
-      List<Outcome> batch = outcomes.subList(at, Math.min(at + Outcomes.BATCH, outcomes.size()));
-      whole &= !closed && sendWhole.test(batch);
-      Thread.sleep(MILLIS_A_BATCH * batch.size() / Outcomes.BATCH);
+    for (int at = 0; at < lines.size(); at += Outcomes.BATCH) {
+      List<SpoolFile.Line> batch = lines.subList(at, Math.min(at + Outcomes.BATCH, lines.size()));
+      whole &= !closed && sendBatch(file, batch);
+      moved = System.nanoTime();
+      hurried.await(MILLIS_A_BATCH * batch.size() / Outcomes.BATCH, TimeUnit.MILLISECONDS);
     }
     if (whole) {
       Files.deleteIfExists(file.path());
     }
     return whole;
+  }
+
+  private boolean sendBatch(SpoolFile file, List<SpoolFile.Line> lines) {
+    List<Outcome> outcomes = parse(lines);
+    if (!outcomes.isEmpty() && !sendWhole.test(outcomes)) {
+      return false;
+    }
+    if (outcomes.size() < lines.size()) {
+      int damaged = lines.size() - outcomes.size();
+      Background.LOG.log(Level.ERROR, "ebb: {0} outcomes in {1} are damaged, and lost", damaged, file.path());
+    }
+    try {
+      file.strikeOut(lines);
+    } catch (IOException ignored) {
+      // They are then sent again, which is safe.
+    }
+    return true;
   }
 }

@@ -33,6 +33,8 @@ final class Outcomes {
   private static final long RETRY = TimeUnit.SECONDS.toNanos(1);
   /** After so long, sending and closing go on without the disk. */
   private static final long DISK_WITHIN = TimeUnit.SECONDS.toNanos(1);
+  /** After so long with no batch back, other processes' outcomes are not worth waiting for. */
+  private static final long STALL = TimeUnit.SECONDS.toNanos(1);
 
   private final Agent agent;
   /** The first value of each. */
@@ -147,9 +149,9 @@ final class Outcomes {
   }
 
   private void awaitLedger(Duration patience) throws InterruptedException {
-    long leftoversDue = System.nanoTime() + DISK_WITHIN;
+    long leftoversDue = System.nanoTime() + patience.toNanos();
     flush(patience);
-    leftovers.awaitTried(leftoversDue - System.nanoTime()); // Or processes that are all brief would never send any.
+    leftovers.hurry(leftoversDue, STALL); // Or processes that are all brief would never send any.
   }
 
   private void reportWhatIsLeft() {

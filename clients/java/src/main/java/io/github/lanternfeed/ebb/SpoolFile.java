@@ -12,11 +12,15 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileAttribute;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 
 /** An open spool file. A process locks a file while it writes or sends it, so any other file is left over. */
 final class SpoolFile implements Closeable {
+  /** A line of the file, and where it begins. */
+  record Line(int at, String text) {}
+
   private final Path path;
   private FileChannel channel;
 
@@ -78,9 +82,29 @@ final class SpoolFile implements Closeable {
     }
   }
 
-  List<String> lines() throws IOException {
+  /** Returns the whole lines that are not struck out. A kill may have cut the last. */
+  List<Line> lines() throws IOException {
     String text = new String(Channels.newInputStream(channel).readAllBytes(), StandardCharsets.ISO_8859_1);
-    return text.substring(0, text.lastIndexOf('\n') + 1).lines().toList(); // A kill may cut a line.
+    List<Line> lines = new ArrayList<>();
+    int at = 0;
+    for (String line : text.substring(0, text.lastIndexOf('\n') + 1).split("\n")) {
+      if (!line.isBlank()) {
+        lines.add(new Line(at, line));
+      }
+      at += line.length() + 1;
+    }
+    return lines;
+  }
+
+  /** Puts spaces over lines that have been answered, so that the next process goes on where this one ends. */
+  void strikeOut(List<Line> lines) throws IOException {
+    if (!path.toString().endsWith(".outcomes")) { // Version 0.4 may yet read its own files.
+      return;
+    }
+    for (Line line : lines) {
+      channel.position(line.at());
+      append(" ".repeat(line.text().length()));
+    }
   }
 
   void append(CharSequence lines) throws IOException {

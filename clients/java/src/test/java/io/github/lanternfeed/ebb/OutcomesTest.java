@@ -17,11 +17,14 @@ import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** Tests of the way from {@code record} to the ledger. Each has a spool of its own. */
 final class OutcomesTest {
@@ -79,6 +82,31 @@ final class OutcomesTest {
     for (int tries = 0; tries < 2; tries++) {
       expect(Files.readAllLines(old).toArray(String[]::new));
     }
+  }
+
+  private void save(String name, int count) throws IOException {
+    Files.write(folder.resolve(name), IntStream.range(0, count).mapToObj(at -> "1 " + one(name + at)).toList());
+  }
+
+  /** Is one process's whole try at the folder, in which the ledger answers as told. It gives each batch's first key. */
+  private List<String> batchesSent(Predicate<Integer> isAnswered) throws InterruptedException {
+    List<String> sent = new CopyOnWriteArrayList<>();
+    Leftovers leftovers = new Leftovers(
+        new SpoolFolder(folder, true), batch -> sent.add(batch.get(0).json()) && isAnswered.test(sent.size() - 1));
+    Thread looking = new Thread(leftovers::keepLooking);
+    looking.start();
+    leftovers.hurry(System.nanoTime() + PATIENCE.toNanos(), PATIENCE.toNanos());
+    leftovers.close();
+    looking.join();
+    return sent.stream().distinct().toList(); // A second try may have begun.
+  }
+
+  void testASavedBacklogGoesOnWhereTheLastProcessHasLeftIt() throws Exception {
+    save("1-a.outcomes", 3 * Outcomes.BATCH + 1);
+    save("2-a.outcomes", 1);
+    check(batchesSent(batch -> batch == 0 || batch == 2).size(), 5);
+    check(batchesSent(batch -> true), List.of(one("1-a.outcomes1000"), one("1-a.outcomes3000"), one("2-a.outcomes0")));
+    check(new SpoolFolder(folder, true).files(), List.of());
   }
 
   void testAnotherClassLoadersClientDoesNotOpenALiveFile() throws Exception {
