@@ -6,16 +6,18 @@
 
 **Cause:** The read is on the plan's own thread, and the service passes its exception on.
 
-**Fix:** A flight's leader makes the future or event that the others wait on. Ebb marks each `threading.Condition` that a plan makes. While a baseline is blocked on one, the plan's work is shared, as a shielded task's is: a refused read is made on the plans' connections, the plan fails, and its ration pays. Nothing is guessed, so a flag that no baseline waits on changes nothing. A read asks again after it has told the agent of its refusal, since other threads run meanwhile.
+**A partial fix:** A flight's leader makes the future or event that the others wait on. Ebb marks each `threading.Condition` that a plan makes. While a baseline is blocked on one, the plan's work is shared, as a shielded task's is: a refused read is made on the plans' connections, the plan fails, and its ration pays. Nothing is guessed, so a flag that no baseline waits on changes nothing. A read asks again after it has told the agent of its refusal, since other threads run meanwhile.
 
 Under gunicorn with two workers, 12 callers and one hot key:
 
 | Flight | Failed before | Failed after |
 |---|---|---|
-| `Future`, threads | 3 of 12,449, and both workers stopped the plan | 0 of 16,163 |
-| `Event`, threads | not run | 0 of 15,821 |
+| `Future`, threads | 3 of 12,449, and both workers stopped the plan | 0 of 16,163; 1 of 16,082, and one worker stopped it |
+| `Event`, threads | not run | 0 of 15,821; 1 of 16,037, and one worker stopped it |
 | `Future`, gevent | 1 of 12,166, and one worker stopped it | 0 of 15,515 |
 | `Event`, gevent | not run | 2 of 16,058, and both stopped it |
+
+So the failure is rarer, and not gone. With threads, 1,180 plans were served before both workers had stopped, against 16,390 for two stops in the four later runs. Those two were not traced.
 
 **Cost:** Once a plan has run, each new `Condition` in the process takes about 0.4 µs more.
 
