@@ -4,9 +4,12 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/lanternfeed/ebb/internal/value/uplift"
 )
 
 // An adoption is what became of a backup's estimators.
@@ -35,7 +38,7 @@ func (s *store) adoptIfNewer(db pebble.Reader, batch *pebble.Batch, sum []byte, 
 	if err != nil || adoption[0] != adoptionDone {
 		return adoption, err
 	}
-	return adoption, errors.Join(batch.Set(tableDate.key(), encode(&date), nil), batch.Set(adoptedClockKey(), encode(&s.meta.Clock), nil))
+	return adoption, batch.Set(tableDate.key(), encode(&date), nil)
 }
 
 // adopt takes the uploaded estimators, unless their clock is before notBefore or this ledger has
@@ -58,8 +61,30 @@ func (s *store) adopt(db pebble.Reader, batch *pebble.Batch, sum []byte, notBefo
 	if clock < notBefore {
 		return []byte{adoptionDeclined}, nil
 	}
+	var liveSince time.Duration
+	if err := getIfPresent(db, adoptedClockKey(), decode(&liveSince)); err != nil {
+		return nil, err
+	}
+	restored.keepProofs(&s.estimators, liveSince, clock-s.meta.Clock)
 	s.estimators, s.meta.Clock, s.countedBefore = restored, clock, prunedBefore
-	return []byte{adoptionDone}, errors.Join(batch.Set(tableCounted.key(), encode(&prunedBefore), nil), s.doubtGains(batch))
+	return []byte{adoptionDone}, errors.Join(
+		batch.Set(tableCounted.key(), encode(&prunedBefore), nil), batch.Set(adoptedClockKey(), encode(&clock), nil), s.doubtGains(batch))
+}
+
+// keepProofs is [uplift.Estimator.KeepProofs] for every outcome. One that only old has is shelved.
+func (e *estimators) keepProofs(old *estimators, since, shift time.Duration) {
+	e.unknown.KeepProofs(old.unknown, since, shift)
+	e.zero.KeepProofs(old.zero, since, shift)
+	for _, was := range old.kept() {
+		if f := findFollowed(e.kept(), was.Outcome); f != nil {
+			f.Estimator.KeepProofs(was.Estimator, since, shift)
+			continue
+		}
+		proofs := uplift.New(was.Outcome.MissingIsZero)
+		if proofs.KeepProofs(was.Estimator, since, shift); proofs.Cells() > 0 {
+			e.shelved = slices.Insert(e.shelved, 0, &followed{Outcome: was.Outcome, Estimator: proofs})
+		}
+	}
 }
 
 // doubtGains lets only later records acquit a plan. An import brings withdrawals that may be newer than all

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -57,8 +58,19 @@ func TestALedgerThatIsMadeAnewTakesItsOwnBackupsEstimates(t *testing.T) {
 		anew.send(entries)
 		must(0, service{Node: anew.hosts[0].node}.forgetStart(patient(t))) // A proof takes time, and this adds a minute.
 	}
+	provesHarm := func() bool {
+		return slices.ContainsFunc(must(anew.client.Estimates(patient(t), false)).Estimates, func(e *ebbv1.Estimate) bool {
+			return e.Segment == "hurt" && e.HarmsServed && e.High < 0
+		})
+	}
+	if !provesHarm() {
+		t.Fatal("it has proved no harm")
+	}
 	if !restore(anew, time.Minute) {
 		t.Error("a proof of harm kept it from the backup's")
+	}
+	if !provesHarm() {
+		t.Error("it gave up its own proof of harm")
 	}
 	for _, e := range must(anew.client.Estimates(patient(t), false)).Estimates {
 		if !e.Unproven || e.HelpsAnyway {

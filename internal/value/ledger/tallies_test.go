@@ -101,13 +101,49 @@ func (b bare) read(t *testing.T, request *ebbv1.ScanRequest, counted int64) (rec
 			return nil
 		})
 	}}
-	if must(0, s.run(t.Context())); s.voucher != nil {
-		counted += s.voucher.given
+	var owed int64
+	if !request.Merged {
+		owed = b.noticesOwed(request.Since)
 	}
-	if int64(len(records)) != counted {
-		t.Fatalf("a scan has %d rows, and the ledger counts %+v", len(records), s.store.meta.Counts)
+	if must(0, s.run(t.Context())); int64(len(records)) != counted+owed {
+		t.Fatalf("a scan has %d rows, and the ledger counts %+v and owes %d notices", len(records), s.store.meta.Counts, owed)
 	}
 	return records
+}
+
+// noticesOwed counts the stored outcomes that are fair and have no notice, in the blocks of IDs whose first a prune or a time has cut off.
+func (b bare) noticesOwed(since int64) (owed int64) {
+	s := must(loadRows(b.db, b.layout))
+	if since = max(since, s.meta.PrunedBefore, s.doomedBefore); since == 0 {
+		return 0
+	}
+	var rows []block.Row
+	take := func(some *block.Block) {
+		if s.thinned > 0 {
+			must(0, s.restoreNotices(b.db, some))
+		}
+		rows = append(rows, some.Rows...)
+	}
+	must(0, tableBlocks.each(b.db, tableBlocks.key(), func(_, data []byte) error {
+		var sealed block.Block
+		must(0, sealed.Decode(data))
+		take(&sealed)
+		return nil
+	}))
+	s.open.Sort()
+	take(&s.open)
+	rows = slices.DeleteFunc(rows, func(r block.Row) bool { return int64(r.Issued) < since })
+	held := map[token.ID]bool{}
+	for _, r := range rows {
+		held[r.ID] = true
+	}
+	for _, r := range rows {
+		if first, place := r.ID.Block(); r.First() && r.HasOutcome() && !held[first] {
+			fair, _, err := s.seen.judgeBlock(b.db, first)
+			owed += int64(must(fair, err) >> place & 1)
+		}
+	}
+	return owed
 }
 
 // tally does a round of the leader's, of which only so many proposals reach the log.

@@ -19,7 +19,6 @@ type voucher struct {
 	// begun has a bit for each block whose first ID the reader has had.
 	begun map[token.ID]uint64
 	held  block.Block
-	given int64 // Notices.
 }
 
 // Outcomes are held in case their blocks' first IDs are only late. Past mostHeld, some get notices that they do not need.
@@ -89,7 +88,7 @@ func (v *voucher) release(atEnd bool, give func(*block.Block) error) error {
 			row.SetFirst(false)
 		}
 	}
-	v.given, v.held.Rows = v.given+int64(len(notices)), append(notices, v.held.Rows...)
+	v.held.Rows = append(notices, v.held.Rows...)
 	defer v.held.Reset()
 	return give(&v.held)
 }

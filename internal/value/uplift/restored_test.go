@@ -2,6 +2,7 @@ package uplift_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/lanternfeed/ebb/internal/value/uplift"
 )
@@ -30,6 +31,35 @@ func TestOnlyRecordsFromAfterARestoreAcquitAPlan(t *testing.T) {
 		s.run(30)
 		if ofHarm, ofGuardrail := acquitted(); ofHarm != (gain > 0) || ofGuardrail != (gain > 0) {
 			t.Errorf("a gain of %g acquits it of harm: %v, and of a broken guardrail: %v", gain, ofHarm, ofGuardrail)
+		}
+	}
+}
+
+func TestOnlyAProofOfHarmFromLiveRecordsOutlastsARestore(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		name          string
+		backupSeconds int
+		liveSince     time.Duration
+		want          bool
+	}{
+		{"an older backup", 300, 0, true},
+		{"a backup whose clock is behind", 20, 0, true},
+		{"a proof from an earlier backup", 300, time.Hour, false},
+	} {
+		young := newStream(1, false, -1)
+		young.run(60)
+		held, since := young.Estimator, c.liveSince
+		for seed := range uint64(2) { // The second restore follows at once.
+			backup := newStream(2+seed, false, 1)
+			backup.run(c.backupSeconds)
+			backup.KeepProofs(held, since, backup.Now()-held.Now())
+			backup.Restored()
+			held, since = backup.Estimator, backup.Now()
+			e, verdicts := find(t, held, "s", "p"), held.Guardrails(map[string]float64{"p": 0.1})
+			if harms, broken := e.HarmsServed && e.High < 0, len(verdicts) > 0 && verdicts[0].Broken; harms != c.want || broken != c.want {
+				t.Errorf("%s: after restore %d, the estimate is %v and the verdicts %v", c.name, seed+1, e, verdicts)
+			}
 		}
 	}
 }

@@ -16,6 +16,8 @@ type watch struct {
 	Cohorts cohorts
 	// The outcomes of the replies that the plan enhanced, and of the others.
 	Enhanced, Plain repeats
+	// Carried says that its records are newer than those of the backup that the other cells came from.
+	Carried bool
 }
 
 // copyFrom is as [cohorts.copyFrom].
