@@ -33,6 +33,12 @@ func TestANodeThatHoldsWhatAnOverrideGaveUpStaysOut(t *testing.T) {
 	c.eventually("it is shown as foreign", func() bool {
 		return must(c.admin().Members(c.ctx()))[slices.Index(c.hosts, a)].State == "foreign"
 	})
+	throughIt := Admin{Group: "test", Addrs: []string{a.addr}}
+	for _, m := range must(throughIt.Members(c.ctx())) {
+		if (m.State == "foreign") != (m.Addr == a.addr) {
+			t.Errorf("with only its address, %s is shown as %s", m.Addr, m.State)
+		}
+	}
 	if err := a.node().View(t.Context(), nil); !errors.Is(err, ErrNotReady) {
 		t.Errorf("it answers a read with %v", err)
 	}

@@ -18,7 +18,7 @@ import (
 type Member struct {
 	Addr string `json:"addr"`
 	ID   string `json:"id,omitempty"`
-	// State is leader, follower, learner, starting, joining, empty, removed, disk_failed, foreign or unreachable.
+	// State is leader, deposed, follower, learner, starting, joining, empty, removed, disk_failed, foreign or unreachable.
 	State   string `json:"state"`
 	Term    uint64 `json:"term"`
 	Last    uint64 `json:"last_index"`
@@ -57,6 +57,9 @@ func (a Admin) Members(ctx context.Context) ([]Member, error) {
 	})
 	var members []Member
 	answers = append(answers, a.ask(ctx, unasked)...)
+	if group := identity.Of(best); group.Known() { // Only a stale disk may have answered at first.
+		best = spokesman(answers, group)
+	}
 	for _, answer := range answers {
 		switch s := answer.status; {
 		case s.GetState() == pb.QuorumState_QUORUM_STATE_DISK_FAILED && forkFrom(best, s.Cluster).GetEnd().GetIndex() > 0:
@@ -70,6 +73,10 @@ func (a Admin) Members(ctx context.Context) ([]Member, error) {
 				m.Detail = "its folder and that of " + best.Addr + " belong to different clusters; make sure which is right before you empty either"
 			}
 			members = append(members, m)
+		case s.GetState() == pb.QuorumState_QUORUM_STATE_LEADER && isDeposed(s, answers):
+			m := memberOf(s)
+			m.State, m.Detail = "deposed", "has not noticed that another leads; if this lasts, its disk or its network hangs"
+			members = append(members, m)
 		case s.GetState() == pb.QuorumState_QUORUM_STATE_FOLLOWER && !seatedForGood(s, answers):
 			m := memberOf(s)
 			m.State, m.Detail = stateName(pb.QuorumState_QUORUM_STATE_LEARNER), "the leader has not confirmed it as a voter yet"
@@ -82,6 +89,14 @@ func (a Admin) Members(ctx context.Context) ([]Member, error) {
 	}
 	slices.SortFunc(members, func(x, y Member) int { return cmp.Compare(x.Addr, y.Addr) })
 	return members, nil
+}
+
+// isDeposed says whether another node knows the leader of a later term.
+func isDeposed(leader *pb.QuorumStatus, answers []answer) bool {
+	return slices.ContainsFunc(answers, func(other answer) bool {
+		s := other.status
+		return s.GetCluster() == leader.Cluster && identity.Of(s) == identity.Of(leader) && s.GetTerm() > leader.Term && s.Leader != ""
+	})
 }
 
 // seatedForGood says whether no other node knows that a follower has lost its seat, or is about to.

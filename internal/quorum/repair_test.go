@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -369,6 +370,9 @@ func TestALeaderWhoseLoopHangsNamesItsSuccessor(t *testing.T) {
 		view, _ := hung.node().Leadership()
 		return !view.IsSelf && view.Leader != hung.addr
 	})
+	if m := must(c.admin().Members(c.ctx()))[slices.Index(c.hosts, hung)]; m.State != "deposed" {
+		t.Errorf("it is shown as %+v", m)
+	}
 }
 
 func fetchSpare(n *Node, lender *host, own *pb.QuorumIdentity, evenDamaged bool) (*pb.QuorumApplied, error) {

@@ -14,4 +14,4 @@
 
 **Rejected on paper:** a time limit on the loop. A pause or a slow replay would set it off, and a controller could take office twice in one term.
 
-**Left:** Until the read ends, `ebb members` shows the node as a second leader, of an older term.
+**Later:** `ebb members` showed the node as a second leader until the read ended, since the same loop writes its status. The command now shows a leader as `deposed` if another member knows the leader of a later term. The same test checks that.
