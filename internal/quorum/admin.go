@@ -84,7 +84,7 @@ func (a Admin) leaders(members []Member) (addrs []string) {
 // hear. It loses nothing unless that node's disk is stale. A node that returns
 // with more than the others then held is foreign.
 func (a Admin) Override(ctx context.Context, addr string) error {
-	_, err := invoke(a.addressed(ctx), a, addr, changeTimeout, pb.QuorumClient.Override, &pb.QuorumRequest{Group: a.Group})
+	_, err := invoke(withClock(a.addressed(ctx), time.Now()), a, addr, changeTimeout, pb.QuorumClient.Override, &pb.QuorumRequest{Group: a.Group})
 	return err
 }
 
@@ -94,7 +94,7 @@ func (a Admin) Rebuild(ctx context.Context, addr string) error {
 	if answer := a.ask(a.addressed(ctx), []string{addr})[0]; !answer.status.GetCanRetire() {
 		return cmp.Or(answer.err, fmt.Errorf("%s runs an earlier version, whose rebuild would change the cluster's id: upgrade it first", addr))
 	}
-	_, err := invoke(a.addressed(ctx), a, addr, changeTimeout, pb.QuorumClient.Rebuild, &pb.QuorumRequest{Group: a.Group})
+	_, err := invoke(withClock(a.addressed(ctx), time.Now()), a, addr, changeTimeout, pb.QuorumClient.Rebuild, &pb.QuorumRequest{Group: a.Group})
 	return err
 }
 

@@ -11,10 +11,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/base/wait"
 	"github.com/lanternfeed/ebb/internal/quorum/raftlog"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
 const (
@@ -143,5 +145,35 @@ func TestACopyThatOutlastsTheLogFiveTimesEndsThroughAKillOfEachEnd(t *testing.T)
 	// Writes during the copy add about 0.8 times the database. Starting over from the new leader would add about 1.
 	if t.Logf("copied %.2f times the database", float64(copied.Load())/size); copied.Load() > 9*size/4 {
 		t.Errorf("%d bytes were copied for a database of %d", copied.Load(), size)
+	}
+}
+
+func TestACopyAwaitsTheNodeThatBeganItThoughItsLastProbeIsOfAnOlderTerm(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.write(5)
+	c.heal()
+	receiver := c.leader()
+	lender, heir := c.except(receiver)[0], c.except(receiver)[1]
+	hung, _, err := lender.node().running()
+	must(0, err)
+	hung.post(func() { <-hung.ctx.Done() }) // It goes on answering probes, as of now.
+	c.eventually("another leads", func() bool {
+		receiver.node().HandOver([]string{heir.addr})
+		view, _ := heir.node().Leadership()
+		return view.IsSelf
+	})
+	r, _, err := receiver.node().running()
+	must(0, err)
+	begun := copier{node: r.node, own: r.folder.identity.Load(), dir: r.cfg.path(spareDir), cacheDir: snapshotCacheDir, leader: lender.addr}
+	begun.lenders = func(statuses) []string { return nil }
+	must(begun.fetch(c.ctx(), lender.addr))
+
+	ctx, cancel := context.WithTimeout(c.ctx(), stallTicks*testTick)
+	defer cancel()
+	view, _ := heir.node().Leadership()
+	order := &raftpb.Message{Term: &view.Term, Snapshot: snapshotOf(r.folder.store.Applied())}
+	if _, err := r.copyFor(ctx, letter{envelope: &pb.QuorumEnvelope{FromAddr: heir.addr}, message: order}); err == nil {
+		t.Error("it began afresh from the new leader")
 	}
 }

@@ -2,9 +2,14 @@ package quorum
 
 import (
 	"cmp"
+	"context"
+	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"time"
+
+	"google.golang.org/grpc/metadata"
 
 	"github.com/lanternfeed/ebb/internal/quorum/raftlog"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -23,6 +28,28 @@ func forkAt(own *pb.QuorumIdentity, end raftlog.Position, now time.Time) (forks 
 		forks = append(forks, earlier)
 	}
 	return append(forks, &pb.QuorumFork{Parent: own.Cluster, End: wirePosition(end), UnixMs: uint64(now.UnixMilli())})
+}
+
+// Of two forks that never heard of each other the later stands, so the operator's clock must confirm the node's to within clockSlack.
+const (
+	clockHeader = "ebb-unix-ms"
+	clockSlack  = 30 * time.Second
+)
+
+func withClock(ctx context.Context, now time.Time) context.Context {
+	return metadata.AppendToOutgoingContext(ctx, clockHeader, strconv.FormatInt(now.UnixMilli(), 10))
+}
+
+// checkClock passes a call that states no time, as those of version 0.4 do.
+func checkClock(ctx context.Context, now time.Time) error {
+	for _, stated := range metadata.ValueFromIncomingContext(ctx, clockHeader) {
+		ms, err := strconv.ParseInt(stated, 10, 64)
+		if theirs := time.UnixMilli(ms); err != nil || now.Sub(theirs).Abs() > clockSlack {
+			return fmt.Errorf("%w: the node's clock says %s and this command's %s, and a wrong date can bring back what is given up; set the wrong one, or run the command on the node if its own is right",
+				errRefused, now.UTC().Format(time.RFC3339), theirs.UTC().Format(time.RFC3339))
+		}
+	}
+	return nil
 }
 
 // origin returns where the cluster that has these forks began.

@@ -93,7 +93,28 @@ func TestFollows(t *testing.T) {
 	}
 }
 
-// This is expected to fail: journal/bugs/bug-slow-clock-loses-a-rebuild.md.
+func TestANodeWhoseClockDiffersFromItsOperatorsDatesNoFork(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.write(5)
+	c.heal()
+	last := c.hosts[0]
+	kill(c.hosts...)
+	start(last)
+	c.eventually("it awaits the others", func() bool { return len(last.node().Status().Awaits) > 0 })
+	history := last.node().History()
+	for _, off := range []time.Duration{time.Hour, -time.Hour} {
+		ctx := withClock(c.ctx(), time.Now().Add(off))
+		wantError(t, c.admin().Rebuild(ctx, last.addr), "the node's clock says")
+		wantError(t, c.admin().Override(ctx, last.addr), "the node's clock says")
+	}
+	if last.node().History() != history {
+		t.Error("it has forked")
+	}
+	must(0, c.admin().Rebuild(c.ctx(), last.addr))
+}
+
+// This is expected to fail, for an operator whose clock is as slow: journal/bugs/bug-slow-clock-loses-a-rebuild.md.
 func TestARebuildUnderASlowClockOutranksAnEarlierOverride(t *testing.T) {
 	forked := func(cluster uint64, at time.Time) *pb.QuorumStatus {
 		return &pb.QuorumStatus{Cluster: cluster, Leader: "itself", Forks: forkAt(&pb.QuorumIdentity{Cluster: 1}, raftlog.Position{}, at)}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/quorum/store"
@@ -75,6 +76,23 @@ func (r *replica) scanLoop() error {
 		case <-time.After(max(rest, 10*time.Since(began))):
 		}
 	}
+}
+
+// scanLater returns a function that begins one scan in the background, and one that ends it.
+func (n *Node) scanLater(ctx context.Context, f *folder) (begin, end func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var scanning sync.WaitGroup
+	begin = sync.OnceFunc(func() { scanning.Go(func() { n.noteDamage(f, f.store.Scan(ctx)) }) })
+	return begin, func() {
+		cancel()
+		scanning.Wait()
+	}
+}
+
+func (heard statuses) someDamaged(cluster uint64) bool {
+	return first(maps.Values(heard), func(s *pb.QuorumStatus) bool {
+		return s.Cluster == cluster && s.State == pb.QuorumState_QUORUM_STATE_DISK_FAILED && s.Committed != nil
+	}) != nil
 }
 
 func (n *Node) mendLoop() {

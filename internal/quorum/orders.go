@@ -38,6 +38,14 @@ func (n *Node) give(ctx context.Context, o order) error {
 	}
 }
 
+// giveFork is give for an order that this node's clock will date.
+func (n *Node) giveFork(ctx context.Context, o order) error {
+	if err := checkClock(ctx, time.Now()); err != nil {
+		return err
+	}
+	return n.give(ctx, o)
+}
+
 func (n *Node) override(ctx context.Context) error {
 	switch own := n.probe(); {
 	case own.Leader != "":
@@ -45,7 +53,7 @@ func (n *Node) override(ctx context.Context) error {
 	case own.Cluster == 0 || own.State == pb.QuorumState_QUORUM_STATE_DISK_FAILED:
 		return noData(own)
 	}
-	return n.give(ctx, n.stopWaiting)
+	return n.giveFork(ctx, n.stopWaiting)
 }
 
 // stopWaiting sets the floor from the nodes that answer. It refuses if this node holds more
@@ -91,7 +99,7 @@ func (n *Node) rebuild(ctx context.Context) error {
 			return fmt.Errorf("%w: %s has a newer log; rebuild from that node", errRefused, s.Addr)
 		}
 	}
-	return n.give(ctx, n.standAlone)
+	return n.giveFork(ctx, n.standAlone)
 }
 
 func noData(own *pb.QuorumStatus) error {

@@ -73,6 +73,9 @@ type Config struct {
 	// WrittenOnce, if set, names keys that have one value for life, and that Load gets only where it
 	// knows them to exist. A database that is damaged there can then load with the help of a peer's.
 	WrittenOnce func(key []byte) bool
+	// Unchanged, if set, returns in order some ranges of keys that the proposals, which follow a database's position, leave as they are there.
+	// That database can then mend those in a later one.
+	Unchanged func(db pebble.Reader, eachProposal func(visit func([]byte)) error) ([]pebble.KeyRange, error)
 	// Expendable lists keys that one node can do without, in an order in which they can go. A node whose
 	// disk stays too full to open its folder deletes them by itself.
 	Expendable []pebble.KeyRange

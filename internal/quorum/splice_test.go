@@ -122,6 +122,23 @@ func TestADatabaseThatDoesNotLoadIsBroughtToAnothersPosition(t *testing.T) {
 	c.verify()
 }
 
+func TestAnOlderDatabaseThatDoesNotLoadMendsWhatHasNotChanged(t *testing.T) {
+	slowtest.Sweep(t)
+	t.Parallel()
+	c := twoCopiesApart(t, new(lines))
+	c.adjust = func(cfg *Config) {
+		cfg.StateMachine, cfg.tick = new(countingList), time.Millisecond
+		cfg.Unchanged = func(db pebble.Reader, _ func(func([]byte)) error) ([]pebble.KeyRange, error) {
+			var older list
+			err := older.Load(db)
+			return []pebble.KeyRange{{Start: []byte("l"), End: binary.BigEndian.AppendUint64([]byte("l"), older.length+1)}}, err
+		}
+	}
+	start(c.hosts...)
+	c.eventually("all are sound", c.reportedWhole)
+	c.verify()
+}
+
 // This test is expected to fail. It shows a limit that docs/replication.md states.
 func TestDatabasesApartMendKeysThatMayChange(t *testing.T) {
 	t.Parallel()

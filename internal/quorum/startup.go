@@ -15,6 +15,8 @@ func (n *Node) startUp(ctx context.Context, f *folder) error {
 	if f.identity.Load().Cluster != n.cluster {
 		n.enter(f, nil)
 	}
+	scan, stop := n.scanLater(ctx, f)
+	defer stop()
 	for {
 		if o := n.carried; o != nil {
 			n.carried = nil
@@ -39,6 +41,9 @@ func (n *Node) startUp(ctx context.Context, f *folder) error {
 		status, ready := n.assess(f, heard)
 		if ready {
 			return errors.Join(f.owe(n.committed), f.forgetSolos())
+		}
+		if heard.someDamaged(status.Cluster) { // It may be waiting for this node, which mends nothing until it knows its own damage.
+			scan()
 		}
 		n.peers.keep(slices.Concat(n.cfg.Peers, addrsOf(status.Roster)))
 		n.publish(status, Leadership{})

@@ -11,17 +11,18 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/lanternfeed/ebb/internal/quorum/raftlog"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
 // spliceBatch is how much Splice writes between flushes.
 const spliceBatch = 32 << 20
 
-// ErrBehind means that the live database must be brought to the other's position before a splice.
-var ErrBehind = errors.New("the database is behind the other")
+// Unchanged returns, in order, ranges of keys in which an older database holds just what it would at a later position.
+type Unchanged func(older pebble.Reader, at, later *pb.QuorumApplied) ([]pebble.KeyRange, error)
 
-// Splice makes a sound database in dir out of the live one and the one in other, which must be at the
-// same position in the log. It works if each key can be read from one of them. No Store may be open.
-func (c Config) Splice(ctx context.Context, other, dir string) (err error) {
+// Splice makes a sound database in dir out of the live one and the one in other. It works if each key can be read from
+// one of them, though an older one counts only where it is unchanged. No Store may be open.
+func (c Config) Splice(ctx context.Context, other, dir string, unchanged Unchanged) (err error) {
 	live, err := c.liveDir()
 	if err != nil {
 		return err
@@ -38,16 +39,23 @@ func (c Config) Splice(ctx context.Context, other, dir string) (err error) {
 	if err := errors.Join(ownErr, theirErr, c.FS.RemoveAll(dir), c.checkRoom(other, raftlog.FolderBytes(c.FS, other), 0)); err != nil {
 		return err
 	}
-	if own.Index < theirs.Index {
-		return ErrBehind
-	} else if own.Index != theirs.Index || own.Term != theirs.Term {
-		return fmt.Errorf("the databases end at entries %d and %d", own.Index, theirs.Index)
+	newer, older, shared := sources[0], sources[1], []pebble.KeyRange{{Start: []byte{}}}
+	switch {
+	case own.Index == theirs.Index && own.Term == theirs.Term:
+	case own.Index > theirs.Index:
+		shared, err = unchanged(older.DB, theirs, own)
+	default:
+		newer, older = older, newer
+		shared, err = unchanged(older.DB, own, theirs)
+	}
+	if err != nil {
+		return err
 	}
 	db, err := c.openDatabase(dir)
 	if err != nil {
 		return err
 	}
-	return errors.Join(db.fill(ctx, sources), db.shut())
+	return errors.Join(db.fill(ctx, newer, older, shared), db.shut())
 }
 
 // OpenBeside is Open for a damaged database. While it loads, Get takes the keys that are
@@ -97,18 +105,36 @@ func (c Config) openDamaged(dir string) (*database, error) {
 	return d, nil
 }
 
-// fill copies from one source until that fails, and then goes on from the other.
-func (d *database) fill(ctx context.Context, sources [2]*database) error {
+// fill copies own, with the other's help in the shared ranges. Only the last may have no end.
+func (d *database) fill(ctx context.Context, own, other *database, shared []pebble.KeyRange) error {
+	from := []byte{}
+	for _, keys := range shared {
+		if err := d.fillRange(ctx, from, keys.Start, own); err != nil {
+			return err
+		}
+		if err := d.fillRange(ctx, keys.Start, keys.End, own, other); err != nil || keys.End == nil {
+			return err
+		}
+		from = keys.End
+	}
+	return d.fillRange(ctx, from, nil, own)
+}
+
+// fillRange copies from one source until that fails, and then goes on from the next.
+func (d *database) fillRange(ctx context.Context, start, end []byte, sources ...*database) error {
+	if end != nil && bytes.Compare(start, end) >= 0 {
+		return nil
+	}
 	batch := d.DB.NewBatch()
 	defer batch.Close()
 	save := func() error {
 		defer batch.Reset()
 		return errors.Join(batch.Commit(pebble.NoSync), d.flush(ctx))
 	}
-	var next []byte
+	next := bytes.Clone(start)
 	for turn := 0; ; turn++ {
 		from := bytes.Clone(next)
-		iter, err := sources[turn%2].DB.NewIter(nil)
+		iter, err := sources[turn%len(sources)].DB.NewIter(&pebble.IterOptions{UpperBound: end})
 		if err != nil {
 			return err
 		}
@@ -127,6 +153,8 @@ func (d *database) fill(ctx context.Context, sources [2]*database) error {
 		}
 		if err := iter.Close(); err == nil {
 			return save()
+		} else if len(sources) == 1 {
+			return fmt.Errorf("the newer database is damaged at %q, which may have changed since the older: %w", next, err)
 		} else if turn > 0 && bytes.Equal(from, next) {
 			return fmt.Errorf("both databases are damaged at %q: %w", next, err)
 		}

@@ -60,7 +60,7 @@ func TestASpliceIsExactOrFails(t *testing.T) {
 		other.Dir = "other"
 		want := damagedCopy(t, own, seed, 1)
 		damagedCopy(t, other, seed, 2)
-		if own.Splice(t.Context(), "other/"+fmt.Sprintf(liveName, 0), "spliced") != nil {
+		if own.Splice(t.Context(), "other/"+fmt.Sprintf(liveName, 0), "spliced", nil) != nil {
 			continue
 		}
 		spliced++

@@ -31,7 +31,7 @@ const DefaultHorizon = 7 * 24 * time.Hour
 
 // Config describes one node.
 type Config struct {
-	// Quorum places the node in its group. Open sets StateMachine, Tune, WrittenOnce and Expendable, and Group if it is empty.
+	// Quorum places the node in its group. Open sets StateMachine, Tune, WrittenOnce, Unchanged and Expendable, and Group if it is empty.
 	Quorum quorum.Config
 	// Horizon defaults to DefaultHorizon.
 	Horizon time.Duration
@@ -77,7 +77,7 @@ func Open(cfg Config) (*Node, error) {
 	m, q := newMachine(cfg.layout), &cfg.Quorum
 	q.Group, q.Logger, q.FS = cmp.Or(q.Group, "ledger"), cmp.Or(q.Logger, slog.Default()), cmp.Or(q.FS, vfs.Default)
 	q.StateMachine, q.Tune = m, func(o *pebble.Options) { tune(o, cfg.measureDisk().blocksPerFile()) }
-	q.WrittenOnce, q.Expendable = tableJournal.holds, expendable()
+	q.WrittenOnce, q.Unchanged, q.Expendable = tableJournal.holds, unchangedBlocks, expendable()
 
 	peers, err := ledgerclient.New(ledgerclient.Config{Addrs: []string{q.Addr}, Transport: q.Transport})
 	if err != nil {
