@@ -49,7 +49,7 @@ func (f outputFlags) write(out *console, fill func(io.Writer, *writtenFile) erro
 		return err
 	}
 	return out.print(written, func(w io.Writer) {
-		fmt.Fprintf(w, "Wrote %d assignments, %d with an outcome, to %s.\n", written.Assignments, written.Outcomes, f.File)
+		fmt.Fprintf(w, "Wrote %d assignments and %d outcomes to %s.\n", written.Assignments, written.Outcomes, f.File)
 	})
 }
 

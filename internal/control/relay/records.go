@@ -31,6 +31,8 @@ const (
 	// appendWithin is for a leader that is alive and slow. A client takes an answer however late.
 	appendWithin = time.Minute
 	teachEvery   = time.Second
+	// askVersionsWithin is how long a silent ledger node keeps a new relay from its peers.
+	askVersionsWithin = 250 * time.Millisecond
 )
 
 var errQueueFull = fmt.Errorf("%d records already await the ledger", MaxQueued)

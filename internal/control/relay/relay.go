@@ -103,7 +103,12 @@ func Start(cfg Config) (*Relay, error) {
 	for range appenders {
 		r.wg.Go(func() { r.records.run(ctx) })
 	}
-	r.wg.Go(func() { r.accept(ctx) })
+	r.wg.Go(func() {
+		if r.ledger != nil { // Each client's first grant says whether to encrypt tokens.
+			r.ledger.AskVersions(ctx, askVersionsWithin)
+		}
+		r.accept(ctx)
+	})
 	r.wg.Go(func() { r.pump(ctx) })
 	r.wg.Go(func() { r.push(ctx) })
 	r.wg.Go(func() { r.beat(ctx) })

@@ -18,9 +18,6 @@ import (
 // Version 0.4 reads only those.
 const apartFrom = 4096
 
-// The database reads and writes each value whole, in memory that the system is slow to get back.
-const apartPieceBytes = 128 << 10
-
 // kept lists the named outcomes that have an estimator.
 func (e *estimators) kept() []*followed { return slices.Concat(e.named, e.shelved) }
 
@@ -55,13 +52,16 @@ func (e *estimators) keepInBounds() {
 func (e *estimators) save(batch *pebble.Batch) error {
 	named, err := e.kept(), batch.DeleteRange(tableEstimators.key(0), tableEstimators.end(), nil)
 	if e.namedCells() > apartFrom {
+		// A batch that grew by doubling would take up to four times its size.
+		had := batch.Len()
+		err = errors.Join(err, batch.SetRepr(slices.Grow(batch.Repr(), e.savedBytes+e.savedBytes/16)))
+		defer func() { e.savedBytes = batch.Len() - had }()
 		for i, f := range named {
-			saved, unsaved := f.Estimator.MarshalBinary()
-			err = errors.Join(err, unsaved)
-			for offset := 0; offset < len(saved); offset += apartPieceBytes {
-				piece := saved[offset:min(offset+apartPieceBytes, len(saved))]
-				err = errors.Join(err, batch.Set(tableEstimators.key(uint64(i), uint64(offset)), block.Compress(piece), nil))
-			}
+			var number uint64
+			err = errors.Join(err, f.Estimator.MarshalPieces(func(piece []byte) error {
+				number++
+				return batch.Set(tableEstimators.key(uint64(i), number), block.Compress(piece), nil)
+			}))
 			named[i] = new(*f)
 			named[i].Estimator, named[i].Apart = uplift.New(f.Outcome.MissingIsZero), true
 		}
@@ -79,13 +79,16 @@ func (e *estimators) load(db pebble.Reader) error {
 			continue
 		}
 		f.Apart = false
-		var saved []byte
-		err := eachBetween(db, tableEstimators.key(uint64(i)), tableEstimators.key(uint64(i+1)), func(_, data []byte) error {
-			piece, err := block.Decompress(data)
-			saved = append(saved, piece...)
-			return err
+		err := f.Estimator.UnmarshalPieces(func(take func([]byte) error) error {
+			return eachBetween(db, tableEstimators.key(uint64(i)), tableEstimators.key(uint64(i+1)), func(_, data []byte) error {
+				piece, err := block.Decompress(data)
+				if err != nil {
+					return err
+				}
+				return take(piece)
+			})
 		})
-		if err := cmp.Or(err, f.Estimator.UnmarshalBinary(saved)); err != nil {
+		if err != nil {
 			return fmt.Errorf("the estimates of %s: %w", f.Outcome.Name, err)
 		}
 	}

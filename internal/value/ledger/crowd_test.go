@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternfeed/ebb/internal/base/slowtest"
@@ -100,5 +101,25 @@ func TestALargeTallyIsWrittenAndReadInPieces(t *testing.T) {
 	}
 	if u.compressedSums = u.compressedSums[:len(u.compressedSums)-1]; u.streamInto(uplift.NewSum(uplift.Levels{}, nil), true) == nil {
 		t.Error("it took a tally that was cut short")
+	}
+}
+
+// A splice of two damaged databases takes some pieces from each.
+func TestThePiecesOfTwoNodesCheckpointsCanBeMixed(t *testing.T) {
+	slowtest.Sweep(t)
+	g, other := newGuarded(t, 33), newGuarded(t, 33)
+	for _, node := range []*guarded{g, other} {
+		node.round(0, 128)
+		node.checkpoint()
+	}
+	var theirs bool
+	must(0, tableEstimators.each(other.db, tableEstimators.key(), func(key, value []byte) error {
+		if theirs = !theirs; theirs {
+			return g.db.Set(key, value, pebble.NoSync)
+		}
+		return nil
+	}))
+	if loaded, err := loadStore(g.db, g.layout); err != nil || loaded.estimators.namedCells() != 33*128 {
+		t.Errorf("it does not load whole: %v", err)
 	}
 }

@@ -22,6 +22,8 @@ type estimators struct {
 	byPlan        map[string][]*followed
 	// shelved are no longer followed, the latest first. A configuration may have dropped them by mistake, or be about to be replaced.
 	shelved []*followed
+	// savedBytes is what the last large checkpoint took.
+	savedBytes int
 }
 
 func newEstimators() estimators {
@@ -83,14 +85,14 @@ func (e *estimators) encode() ([]byte, error) { return e.encodeWith(e.kept()) }
 func (e *estimators) encodeWith(named []*followed) ([]byte, error) {
 	unknown, err1 := e.unknown.MarshalBinary()
 	zero, err2 := e.zero.MarshalBinary()
-	saved, err := bytes.NewBuffer(slices.Concat(be.AppendUint64(nil, uint64(len(unknown))), unknown, zero)), errors.Join(err1, err2)
+	parts, err := new(bytes.Buffer), errors.Join(err1, err2)
 	if e.strays.At != 0 {
-		err = errors.Join(err, appendPart(saved, strayMark, &e.strays))
+		err = errors.Join(err, appendPart(parts, strayMark, &e.strays))
 	}
 	if len(named) > 0 {
-		err = errors.Join(err, appendPart(saved, namedMark, &named))
+		err = errors.Join(err, appendPart(parts, namedMark, &named))
 	}
-	return saved.Bytes(), err
+	return slices.Concat(be.AppendUint64(nil, uint64(len(unknown))), unknown, zero, parts.Bytes()), err
 }
 
 func appendPart[T any](saved *bytes.Buffer, mark string, part *T) error {

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"io"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -10,9 +11,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/lanternfeed/ebb/internal/base/knownbug"
 	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/value/ledger/block"
 	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
+	"github.com/lanternfeed/ebb/internal/value/token"
 	"github.com/lanternfeed/ebb/internal/value/uplift"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -284,4 +287,50 @@ func TestTheIndexOfBusySecondsHoldsNoCopiedRow(t *testing.T) {
 	if busy, thin := copied(16_000), copied(1); busy > 0 || thin == 0 {
 		t.Errorf("a report would read %d rows of a busy second, and %d of a thin one", busy, thin)
 	}
+}
+
+// This is expected to fail: journal/index-of-seconds.md.
+func TestAnOldExactTimeCostsNoMoreThanFiveMinutesOfSeconds(t *testing.T) {
+	t.Parallel()
+	b := newBare(smallLayout, 4<<20)
+	defer b.db.Close()
+	const every = 10 // So many seconds hold one that is busy.
+	notices, _ := requests(1, hourSeconds/every*token.IDsInBlock)
+	for i := range notices {
+		notices[i].Issued += int64(i / token.IDsInBlock * every)
+	}
+	b.add(notices)
+	b.apply(commandClose.with(0, nil))
+	b.tally(t, math.MaxInt)
+	b.applyAll(b.nextRun(t, historyStart))
+	b.tallyAt(t, fine, historyStart)
+	read := func() int {
+		db := &secondsCounted{Reader: b.db}
+		must(makeReport(t.Context(), db, b.layout, &ebbv1.ValueReportRequest{Since: historyStart + 1}, unheard))
+		return db.bytes
+	}
+	young := read()
+	b.tallyAt(t, fine, historyStart+2*fineFor)
+	if young == 0 {
+		t.Fatal("it reads no seconds")
+	}
+	knownbug.Shows(t, read() > 2*young, fmt.Sprintf("it merges %d bytes of seconds, and %d on their own day", read(), young))
+}
+
+func (b bare) tallyAt(t *testing.T, g grain, now int64) {
+	b.applyAll(must(must(newTallier(b.db, b.layout, uplift.Levels{})).round(t.Context(), g, math.MaxUint64, now)).proposals())
+}
+
+// secondsCounted counts what is read of the index of seconds.
+type secondsCounted struct {
+	pebble.Reader
+	bytes int
+}
+
+func (d *secondsCounted) Get(key []byte) ([]byte, io.Closer, error) {
+	value, closer, err := d.Reader.Get(key)
+	if tableSeconds.holds(key) {
+		d.bytes += len(value)
+	}
+	return value, closer, err
 }

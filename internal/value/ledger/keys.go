@@ -22,7 +22,7 @@ const (
 	tableBlocks     table = 'b' // block number: a sealed, compressed block
 	tableCounted    table = 'c' // the prune time of the backup whose estimators were adopted
 	tableDate       table = 'd' // the date of that backup; with a number, see resume.go
-	tableEstimators table = 'e' // the estimators at the last checkpoint; with a number and an offset, a piece of a named one that is saved apart
+	tableEstimators table = 'e' // the estimators at the last checkpoint; with two numbers, a piece of a named one that is saved apart
 	tableForgotten  table = 'f' // the latest time that kept tallies were pruned before
 	tableKeptHeads  table = 'g' // hour and checksum: the head of a kept tally
 	tableHeads      table = 'h' // hour: the head of its tally

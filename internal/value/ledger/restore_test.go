@@ -2,7 +2,9 @@ package ledger
 
 import (
 	"bytes"
+	"fmt"
 	"maps"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -15,7 +17,10 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/base/knownbug"
 	"github.com/lanternfeed/ebb/internal/base/slowtest"
+	"github.com/lanternfeed/ebb/internal/value/ledger/block"
 	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
+	"github.com/lanternfeed/ebb/internal/value/token"
+	"github.com/lanternfeed/ebb/internal/value/uplift"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -248,4 +253,20 @@ func TestWhatAnOlderReleasesUnfinishedPruneLeftIsNotRestored(t *testing.T) {
 		}
 	})
 	knownbug.Shows(t, to.restore(older).Added > 0, "those rows look like whole records that e6f8121 restored, which must stay in sight")
+}
+
+func TestABlockWithVeryManyNamesIsRestored(t *testing.T) {
+	t.Parallel()
+	c, long := newCluster(t, 1), strings.Repeat("n", 120)
+	var rows block.Block
+	for i := range uint64(8000) {
+		a := token.Assignment{ID: token.ID{Source: 1, Seq: i + 1}, Issued: time.Now().Unix(), Segment: fmt.Sprint(long, i), Plan: long, Version: long, Probability: 0.5, SampleRate: 1}
+		rows.Add(&uplift.Record{Assignment: a, First: true})
+	}
+	done, err := c.client.RestoreParts(patient(t), func(give func(*ebbv1.ScanPart, *block.Block) error) error {
+		return give(&ebbv1.ScanPart{Part: &ebbv1.ScanPart_Block{}}, &rows)
+	})
+	if err != nil || done.Added != 8000 {
+		t.Errorf("it restored %v, with %v", done, err)
+	}
 }

@@ -2,10 +2,10 @@ package ledger
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -30,7 +30,7 @@ func (v *versions) hear(members []*ebbv1.LedgerNode) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.asked, v.old, v.allNew = len(members) > 0, false, len(members) > 0
-	v.plain = slices.ContainsFunc(members, func(m *ebbv1.LedgerNode) bool { return !m.Info.GetOpensSealed() && m.Info != nil })
+	v.plain = ledgerclient.SomePlainOnly(members)
 	for _, m := range members {
 		if m.Info.GetLastCommand() < uint32(commandForget) {
 			v.allNew, v.old = false, v.old || m.Info != nil

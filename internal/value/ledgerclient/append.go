@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 	"unicode/utf8"
 
 	"github.com/lanternfeed/ebb/internal/value/token"
@@ -125,8 +126,23 @@ func (c *Client) Append(ctx context.Context, entries []*ebbv1.LedgerEntry) ([]eb
 	return statuses, nil
 }
 
-// OpensSealed is false only if the ledger's last answer was that some of its nodes cannot read encrypted tokens.
+// OpensSealed is false only if some of the ledger's nodes were last known not to read encrypted tokens.
 func (c *Client) OpensSealed() bool { return !c.plainOnly.Load() }
+
+// AskVersions sets what OpensSealed says, from the nodes that answer in time.
+func (c *Client) AskVersions(ctx context.Context, patience time.Duration) {
+	c.mu.Lock()
+	voters := c.voters
+	c.mu.Unlock()
+	if nodes := c.DescribeAll(ctx, voters, patience).Nodes; ctx.Err() == nil {
+		c.plainOnly.Store(SomePlainOnly(nodes))
+	}
+}
+
+// SomePlainOnly reports whether a node that has answered cannot read encrypted tokens.
+func SomePlainOnly(nodes []*ebbv1.LedgerNode) bool {
+	return slices.ContainsFunc(nodes, func(n *ebbv1.LedgerNode) bool { return n.Info != nil && !n.Info.OpensSealed })
+}
 
 // appendDoubted sends entries again with the cluster's present key.
 func (c *Client) appendDoubted(ctx context.Context, doubted []*ebbv1.LedgerEntry) ([]ebbv1.EntryStatus, error) {
@@ -150,7 +166,11 @@ func (c *Client) append(ctx context.Context, key []byte, awaitKey bool, entries 
 		if err != nil {
 			return nil, err
 		}
-		c.plainOnly.Store(!response.OpensSealed)
+		if !response.OpensSealed {
+			c.plainOnly.Store(true)
+		} else if c.plainOnly.Load() { // A new leader has yet to ask the others.
+			c.AskVersions(ctx, 2*firstPatience)
+		}
 		if len(response.Statuses) != len(request.Entries) {
 			return nil, fmt.Errorf("the ledger answered %d of %d entries", len(response.Statuses), len(request.Entries))
 		}

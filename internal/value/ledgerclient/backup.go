@@ -25,8 +25,8 @@ import (
 // A backup file is this line, and then the parts of a scan, each after its length.
 const backupHeader = "ebb ledger backup, format 1\n"
 
-// restoreRows is how many rows go into one proposal.
-const restoreRows = 1 << 14
+// These bound one proposal of rows.
+const restoreRows, restoreBytes = 1 << 14, 3 << 19
 
 // Backup writes all of one node's records and estimates, as of one moment, and returns what it holds.
 // Signing keys are left out. Of q it uses Node and Progress.
@@ -167,10 +167,26 @@ func (c *Client) restorer(ctx context.Context, total *ebbv1.RestoreResponse) fun
 }
 
 // sendRows sends one part at a time: a notice that arrived after its own outcome would be dropped.
-func sendRows(rows *block.Block, send func(*ebbv1.ScanPart) error) error {
-	for from := 0; from < len(rows.Rows); from += restoreRows {
-		some := rows.Slice(from, min(from+restoreRows, len(rows.Rows)))
-		if err := send(&ebbv1.ScanPart{Part: &ebbv1.ScanPart_Block{Block: some.AppendTo(nil)}}); err != nil {
+func sendRows(rows *block.Block, send func(*ebbv1.ScanPart) error) (err error) {
+	for from := 0; from < len(rows.Rows) && err == nil; from += restoreRows {
+		err = sendSome(rows.Slice(from, min(from+restoreRows, len(rows.Rows))), send)
+	}
+	return err
+}
+
+// sendSome halves rows that are too large for a proposal. A slice has all of its block's names, and a copy only its own.
+func sendSome(rows *block.Block, send func(*ebbv1.ScanPart) error) error {
+	if data := rows.AppendTo(nil); len(data) <= restoreBytes {
+		return send(&ebbv1.ScanPart{Part: &ebbv1.ScanPart_Block{Block: data}})
+	}
+	middle := len(rows.Rows) / 2
+	for _, half := range []*block.Block{rows.Slice(0, middle), rows.Slice(middle, len(rows.Rows))} {
+		var copied block.Block
+		_ = half.Each(func(r *Record) error {
+			copied.Add(r)
+			return nil
+		})
+		if err := sendSome(&copied, send); err != nil {
 			return err
 		}
 	}

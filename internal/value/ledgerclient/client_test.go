@@ -25,10 +25,11 @@ type playedNode struct {
 	code   codes.Code
 	leads  bool
 	voters []string
+	seals  atomic.Bool
 }
 
 func (n *playedNode) Describe(context.Context, *ebbv1.DescribeLedgerRequest) (*ebbv1.LedgerInfo, error) {
-	return &ebbv1.LedgerInfo{Leader: n.leads, Voters: n.voters}, nil
+	return &ebbv1.LedgerInfo{Leader: n.leads, Voters: n.voters, OpensSealed: n.seals.Load()}, nil
 }
 
 func (n *playedNode) Probe(context.Context, *ebbv1.QuorumRequest) (*ebbv1.QuorumStatus, error) {
@@ -43,7 +44,7 @@ func (n *playedNode) Probe(context.Context, *ebbv1.QuorumRequest) (*ebbv1.Quorum
 }
 
 func (n *playedNode) Append(_ context.Context, r *ebbv1.AppendRequest) (*ebbv1.AppendResponse, error) {
-	return &ebbv1.AppendResponse{Statuses: make([]ebbv1.EntryStatus, len(r.Entries))}, status.Error(n.code, "no")
+	return &ebbv1.AppendResponse{Statuses: make([]ebbv1.EntryStatus, len(r.Entries)), OpensSealed: n.seals.Load()}, status.Error(n.code, "no")
 }
 
 func playNodes(t *testing.T, nodes []playedNode) []string {
@@ -106,5 +107,24 @@ func TestANameThatMovesToAnotherHostIsFollowed(t *testing.T) {
 	}}
 	if err := appendThrough(t, ledgerclient.Config{Addrs: old[:1], Transport: moved, RetryFor: time.Minute}); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestNoTokenIsEncryptedWhileAnyNodeIsOld(t *testing.T) {
+	nodes := []playedNode{{leads: true}, {}}
+	nodes[0].seals.Store(true) // It has yet to hear of the other.
+	c, err := ledgerclient.New(ledgerclient.Config{Addrs: playNodes(t, nodes)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	if c.AskVersions(t.Context(), time.Minute); c.OpensSealed() {
+		t.Fatal("it takes an old node for a new one")
+	}
+	for _, upgraded := range []bool{false, true} {
+		nodes[1].seals.Store(upgraded)
+		if _, err := c.Append(t.Context(), []*ebbv1.LedgerEntry{{}}); err != nil || c.OpensSealed() != upgraded {
+			t.Errorf("with the other node upgraded: %v, it encrypts: %v (%v)", upgraded, c.OpensSealed(), err)
+		}
 	}
 }

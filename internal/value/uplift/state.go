@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/gob"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -31,14 +32,61 @@ type state struct {
 // MarshalBinary saves all that e knows.
 func (e *Estimator) MarshalBinary() ([]byte, error) {
 	var b bytes.Buffer
-	err := gob.NewEncoder(&b).Encode(state{stateFormat, e.missingIsZero, e.now, e.swept, e.issued, e.curves, e.cells, e.hints, e.watches, e.learner, e.restored})
+	err := gob.NewEncoder(&b).Encode(e.state())
 	return b.Bytes(), err
+}
+
+func (e *Estimator) state() state {
+	return state{stateFormat, e.missingIsZero, e.now, e.swept, e.issued, e.curves, e.cells, e.hints, e.watches, e.learner, e.restored}
+}
+
+// someCells is a piece of a state.
+type someCells struct {
+	Cells   map[Cell]*history
+	Hints   map[Cell]*bound
+	Watches map[Cell]*watch
+}
+
+const cellsInPiece = 32
+
+// MarshalPieces is MarshalBinary in small pieces, which give must not keep. Equal estimators put the same in each, so their pieces can be mixed.
+func (e *Estimator) MarshalPieces(give func(piece []byte) error) error {
+	var b bytes.Buffer
+	save := func(piece any) error {
+		b.Reset()
+		if err := gob.NewEncoder(&b).Encode(piece); err != nil {
+			return err
+		}
+		return give(b.Bytes())
+	}
+	rest := e.state()
+	rest.Cells, rest.Hints, rest.Watches = nil, nil, nil
+	err := save(rest)
+	for some := range slices.Chunk(slices.SortedFunc(maps.Keys(e.watches), Cell.compare), cellsInPiece) {
+		err = errors.Join(err, save(someCells{only(some, e.cells), only(some, e.hints), only(some, e.watches)}))
+	}
+	return err
+}
+
+func only[V any](cells []Cell, all map[Cell]*V) map[Cell]*V {
+	some := map[Cell]*V{}
+	for _, cell := range cells {
+		if v := all[cell]; v != nil {
+			some[cell] = v
+		}
+	}
+	return some
 }
 
 // UnmarshalBinary replaces e with a saved Estimator, which carries on exactly as the original would.
 func (e *Estimator) UnmarshalBinary(data []byte) error {
+	return e.UnmarshalPieces(func(take func([]byte) error) error { return take(data) })
+}
+
+// UnmarshalPieces is UnmarshalBinary for the pieces that read gives.
+func (e *Estimator) UnmarshalPieces(read func(take func(piece []byte) error) error) error {
 	var s state
-	if err := gob.NewDecoder(bytes.NewReader(data)).Decode(&s); err != nil {
+	if err := read(func(piece []byte) error { return gob.NewDecoder(bytes.NewReader(piece)).Decode(&s) }); err != nil {
 		return fmt.Errorf("saved estimator: %w", err)
 	}
 	if s.Format != stateFormat {
