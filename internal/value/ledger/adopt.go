@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -66,9 +67,10 @@ func (s *store) adopt(db pebble.Reader, batch *pebble.Batch, sum []byte, notBefo
 		return nil, err
 	}
 	restored.keepProofs(&s.estimators, liveSince, clock-s.meta.Clock)
+	restored.restoredAt(clock)
 	s.estimators, s.meta.Clock, s.countedBefore = restored, clock, prunedBefore
 	return []byte{adoptionDone}, errors.Join(
-		batch.Set(tableCounted.key(), encode(&prunedBefore), nil), batch.Set(adoptedClockKey(), encode(&clock), nil), s.doubtGains(batch))
+		batch.Set(tableCounted.key(), encode(&prunedBefore), nil), batch.Set(adoptedClockKey(), encode(&clock), nil), s.checkpoint(batch))
 }
 
 // keepProofs is [uplift.Estimator.KeepProofs] for every outcome. One that only old has is shelved.
@@ -89,13 +91,21 @@ func (e *estimators) keepProofs(old *estimators, since, shift time.Duration) {
 
 // doubtGains lets only later records acquit a plan. An import brings withdrawals that may be newer than all
 // that the estimators know, whether those are its own or this ledger's.
+// It makes no checkpoint, which would end a block where version 0.4 does not.
 func (s *store) doubtGains(batch *pebble.Batch) error {
-	s.estimators.unknown.Restored()
-	s.estimators.zero.Restored()
-	for _, f := range s.estimators.kept() {
-		f.Estimator.Restored()
+	s.estimators.restoredAt(s.meta.Clock)
+	return batch.Set(doubtKey(), encode(&s.meta.Clock), nil)
+}
+
+// doubtKey is that of the estimators' clock at the last doubtGains. It is in the journal's table, so that the next checkpoint deletes it.
+func doubtKey() []byte { return tableJournal.key(math.MaxUint64-1, 0) }
+
+func (e *estimators) restoredAt(clock time.Duration) {
+	e.unknown.RestoredAt(clock)
+	e.zero.RestoredAt(clock)
+	for _, f := range e.kept() {
+		f.Estimator.RestoredAt(clock)
 	}
-	return s.checkpoint(batch)
 }
 
 func uploaded(db pebble.Reader) (saved []byte, err error) {

@@ -52,10 +52,6 @@ func (e *estimators) keepInBounds() {
 func (e *estimators) save(batch *pebble.Batch) error {
 	named, err := e.kept(), batch.DeleteRange(tableEstimators.key(0), tableEstimators.end(), nil)
 	if e.namedCells() > apartFrom {
-		// A batch that grew by doubling would take up to four times its size.
-		had := batch.Len()
-		err = errors.Join(err, batch.SetRepr(slices.Grow(batch.Repr(), e.savedBytes+e.savedBytes/16)))
-		defer func() { e.savedBytes = batch.Len() - had }()
 		for i, f := range named {
 			var number uint64
 			err = errors.Join(err, f.Estimator.MarshalPieces(func(piece []byte) error {

@@ -22,8 +22,6 @@ type estimators struct {
 	byPlan        map[string][]*followed
 	// shelved are no longer followed, the latest first. A configuration may have dropped them by mistake, or be about to be replaced.
 	shelved []*followed
-	// savedBytes is what the last large checkpoint took.
-	savedBytes int
 }
 
 func newEstimators() estimators {

@@ -107,7 +107,9 @@ func load(db pebble.Reader, l layout, e estimators) (*store, error) {
 		getIfPresent(db, tableTallied.key(), decode(&s.tallied)), getIfPresent(db, tableThinned.key(), decode(&s.thinned)),
 		getIfPresent(db, tableFineReach.key(), decode(&s.fine)), getIfPresent(db, sideKey(), decode(&s.sideEntries)))
 	if e.zero != nil {
-		err = errors.Join(err, s.estimators.load(db))
+		var doubted time.Duration
+		err = errors.Join(err, s.estimators.load(db), getIfPresent(db, doubtKey(), decode(&doubted)))
+		s.estimators.restoredAt(doubted)
 	}
 	if err != nil {
 		return nil, err

@@ -49,7 +49,10 @@ func New(missingIsZero bool) *Estimator {
 }
 
 // Restored says that e came from a backup. A plan may have done harm since that was made, so only later records can acquit it.
-func (e *Estimator) Restored() { e.restored = e.now }
+func (e *Estimator) Restored() { e.RestoredAt(e.now) }
+
+// RestoredAt is Restored for a given time.
+func (e *Estimator) RestoredAt(at time.Duration) { e.restored = max(e.restored, at) }
 
 // Observe adds a record that arrived at now, on any steady clock. It is as old as its arrival,
 // not its assignment, so that outcomes which always come late still count.
