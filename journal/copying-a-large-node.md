@@ -66,4 +66,4 @@ afresh from the new leader. A voter with cached tables is now waited for. Then 8
 - No two nodes have the same files, so the copy goes on from the same node after another has become leader. While that node is down the copy starts afresh from the leader, and it goes back if the first returns with less left to send.
 
 A reviewer, a model, found the test as strict, with two cautions. The smaller level 0 eases the workload, so it is now used only under the race detector. And the test seldom meets the stale
-probe, so it does not reliably guard that fix.
+probe, so it does not reliably guard that fix. `TestACopyAwaitsTheNodeThatBeganItThoughItsLastProbeIsOfAnOlderTerm` meets it every time.

@@ -28,7 +28,7 @@ The new code indexed that folder in two minutes. The builds then alternated, and
 | From 216 s before one, with the outage | not run | 10.3 |
 
 That ledger spans only six minutes, so it has few later blocks. A time over a day old has no five-minute tallies: by arithmetic, up to an hour of its seconds would still take about two minutes on these cores, where the records took twenty.
-A sum for each whole part would remove most of that, and was not built.
+A sum for each whole part would remove most of that, and was not built. `TestAnOldExactTimeCostsNoMoreThanFiveMinutesOfSeconds` is expected to fail: such a report reads 12 times as much of the index as it did on its own day.
 
 Two runs took 1.9 and 3.3 bytes a row, the second just after the outage, and 0.86 and 1.05 µs a row on the leader. So full size is near the threshold below.
 

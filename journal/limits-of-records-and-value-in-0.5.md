@@ -6,8 +6,8 @@ A model went through the limits that earlier entries had left. "By reading" mean
 
 | Limit | What came of it |
 |---|---|
-| Forks are ordered by wall clocks | [Reproduced in a test, and open](bugs/bug-slow-clock-loses-a-rebuild.md). |
-| Damaged databases at different entries, or damaged in one key, cannot mend each other | Still shows in `TestDatabasesApartMendKeysThatMayChange`. No new attempt: neither copy holds the missing value. `ebb import --folder` now rescues the records of a folder that does not load, from each folder in turn. |
+| Forks are ordered by wall clocks | [Fixed for one wrong clock](bugs/bug-slow-clock-loses-a-rebuild.md). No fix is possible if the operator's is as wrong. |
+| Damaged databases at different entries, or damaged in one key, cannot mend each other | [Fixed where either is damaged only in older records](bugs/bug-damaged-databases-apart.md). Otherwise neither copy may hold the missing value. `ebb import --folder` now rescues the records of a folder that does not load, from each folder in turn. |
 | Wrong clocks and a prune by age | [Two causes are fixed](bugs/bug-age-prune-deletes-hours-too-many.md). If every clock is ahead, a prune can still delete a day too many, since that looks like a day with no traffic. |
 | A leader that starts behind the last prune | [Fixed](bugs/bug-slow-clock-after-prune-refuses-outcomes.md), but for tokens from before it first hears the ledger. By reading, waiting for the ledger would let its outage stop all extra work. Those outcomes are refused, and never acknowledged. |
 | A bind mount passes for an empty disk | [Reproduced, and fixed on Linux](bugs/bug-bind-mount-passes-for-empty-disk.md). |
@@ -28,4 +28,5 @@ A model went through the limits that earlier entries had left. "By reading" mean
 | Segments past 128 are judged together | Not tried. They are also decided together, so a verdict on one could not be acted on. |
 | A kept tally and restored records of one hour | No fix is possible: a tally has no request IDs. |
 | SDKs of 0.3 hash users anew after an import | They are released. The lost note of a prune was not looked at. |
-| A killed gate's last half second, and a hung node shown as a second leader | Not looked at again. A leader whose reads hang now hands over. |
+| A killed gate's last half second | Not looked at again. |
+| A hung node shown as a second leader | [Fixed](bugs/bug-hung-read-keeps-callers.md). |

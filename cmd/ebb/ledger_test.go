@@ -86,7 +86,7 @@ func TestValueExportBackupRestoreAndPrune(t *testing.T) {
 	expect(t, 0, "Wrote 8000 assignments", "ledger", "export", filepath.Join(dir, "all.parquet"), "--server", first)
 
 	backup := filepath.Join(dir, "backup")
-	expect(t, 0, "Wrote 8000 assignments", "ledger", "backup", backup, "--server", first)
+	expect(t, 0, "Wrote 8000 assignments and ", "ledger", "backup", backup, "--server", first)
 	expect(t, exitBadInput, "exists", "ledger", "backup", backup, "--server", first)
 	data := must(os.ReadFile(backup))
 	expect(t, exitBadInput, "nothing was restored", "ledger", "restore", writeFile(t, "cut", string(data[:len(data)-9])), "--server", second)

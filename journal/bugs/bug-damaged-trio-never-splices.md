@@ -13,5 +13,4 @@ In the tester's script all three were sound about 15 s after their start, and no
 
 **Rejected on paper:** taking any damaged key from the newer database, and checking the replay against what can be read of it. A key that changed between the two could make wrong just the part that cannot be checked.
 
-**Left:** databases at different entries, if the older is damaged in a key that may have changed since (the estimates, or a page of ids), or a checkpoint has emptied the newer one's journal. Then neither holds the older value.
-Nor can the older go on if its own log ends before the newer database. Nothing is deleted meanwhile. `TestDatabasesApartMendKeysThatMayChange` is expected to fail.
+**Left:** see [databases at different entries](bug-damaged-databases-apart.md).

@@ -1,4 +1,4 @@
-# Guardrails in many segments overran the ledger's memory
+# Guardrails in many segments overrun the ledger's memory (open)
 
 **Found by:** A tester, which is a model, at 8d8512fb.
 
@@ -26,9 +26,19 @@
 
 **A wrong guess:** that the last step would bring the long run under 800 MiB. Its peak is now a checkpoint's batch, which grows by doubling, beside a round of tallies.
 
-**Left:** such a node takes about 1 GiB, which is half of the 2 GB that sizing asks for, and more than the 700 MiB that the manual stated for any load. No run was longer than 12 minutes, and none had late outcomes, which make a cell larger. A backup loads the estimators a second time.
+**A second attempt**, with heap profiles, on three busy cores. Between checkpoints the node holds about 600 MiB, of which the estimators are about 190 and a round of tallies 110. A checkpoint adds its batch, and several copies of the two unnamed estimators, which are one value of 23 MiB.
+
+| Step | In 6 minutes | In 12 minutes |
+|---|---|---|
+| As above | 816 | 990 |
+| Pieces of 32 cells, and a batch that is sized at once | 892 | stopped |
+| Also the unnamed estimators in pieces, and a soft limit of 560 MiB on Go's memory | 697 | 767 |
+
+So smaller pieces alone gain nothing. The last row still breaks the promise, and was still rising as the hour's tally filled. It was not kept (`bench/patches/smaller-checkpoints.patch`): a node that went back to 0.4 would lose all of its estimates, and a fixed limit makes a node that needs more spend up to half its CPU on collecting. The pieces were kept for [another reason](bug-splice-mixes-pieces-of-estimates.md).
+
+**Left:** such a node takes about 1 GiB, which is half of the 2 GB that sizing asks for, and more than the 700 MiB that the manual states for any load. No run was longer than 12 minutes, and none had late outcomes, which make a cell larger. A backup loads the estimators a second time.
 So many cells seal a block every second or so, and every eighth brings a checkpoint. That rule must be the same on nodes of 0.4.
 
 **Cost:** with thousands of cells, [harm takes longer to prove](../always-valid-withdrawals.md#measured-again-for-05). A node that goes back to 0.4 cannot read estimators that were saved apart, and starts them afresh. What the collector's pace costs the ledger's peak rate was not measured.
 
-**Tests:** `TestOneServicesGuardrailsFitInTheLedgersMemory`, `TestVeryManyGuardrailsAreFollowedWithinABound`, `TestALargeCheckpointIsSavedInPartsAndLoadsWhole`, `TestALargeTallyIsWrittenAndReadInPieces`, `TestMoreGuardrailsThanTheLedgerKeepsAreRefusedButStillLoad`.
+**Tests:** `TestACheckpointOfOneServicesGuardrailsFitsInTheLedgersMemory` is expected to fail. It counts four copies, as the first test of this bug did, and finds 412 MiB, or 636 with late outcomes, where 400 may be. These pass: `TestOneServicesGuardrailsFitInTheLedgersMemory`, `TestVeryManyGuardrailsAreFollowedWithinABound`, `TestALargeCheckpointIsSavedInPartsAndLoadsWhole`, `TestALargeTallyIsWrittenAndReadInPieces`, `TestMoreGuardrailsThanTheLedgerKeepsAreRefusedButStillLoad`.

@@ -16,4 +16,4 @@
 
 **Left:** a backup that was made before this fix lacks those notices.
 
-**Test:** `TestACopyOfAPrunedLedgerCountsAsManyRequests`.
+**Test:** `TestACopyOfAPrunedLedgerCountsAsManyRequests`. Every scan in the package's tests must add exactly the notices that their helper counts from the stored rows.

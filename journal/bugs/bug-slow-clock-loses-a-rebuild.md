@@ -1,4 +1,4 @@
-# A rebuild under a slow clock gives way to an earlier override (open)
+# A rebuild under a slow clock gave way to an earlier override
 
 **Found by:** A model, by inference from [the fix that dates forks](bug-rebuild-loses-to-older-overrides.md).
 
@@ -6,7 +6,13 @@
 
 **Cause:** Two histories that never heard of each other are ordered by their nodes' wall clocks.
 
-**Fix:** None was built. Their records are the same as if the override had come later, and then the operator means it to stand. Letting a rebuild always win fails in that order. Only a witness that saw both could tell, such as the clock of the operator's own machine, which may be wrong too.
-The members that are cut off cannot be stopped by a rebuild that does not reach them.
+**Fix:** `ebb members rebuild` and `override` state the time, and the node refuses them if its own differs by over 30 s. So one wrong clock, slow or fast, dates no fork.
 
-**Test:** `TestARebuildUnderASlowClockOutranksAnEarlierOverride` is expected to fail.
+**Cost:** the operator must first set the wrong clock, or run the command on the node if that one is right. A command or a node of 0.4 checks nothing.
+
+**Rejected, by reasoning:** comparing the forks' ages when the two histories meet. That cancels a steady error, but not one that was put right meanwhile, and callers that reach both sides first could not agree on it.
+
+**Left:** the operator's clock is as wrong as the node's, as when the command runs there, or two forks are under a minute apart. No fix is possible for the first. Take a rebuild at 12:00 under clocks that are an hour slow, and one at 11:00 under right ones, each followed by a power loss and a right clock. Every disk and message is the same in both, but an override at 11:30 should lose to the one and beat the other.
+What the loser took stays in its folder, for `ebb import --folder`.
+
+**Tests:** `TestANodeWhoseClockDiffersFromItsOperatorsDatesNoFork`. `TestARebuildUnderASlowClockOutranksAnEarlierOverride` is expected to fail.

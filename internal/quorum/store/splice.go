@@ -39,7 +39,7 @@ func (c Config) Splice(ctx context.Context, other, dir string, unchanged Unchang
 	if err := errors.Join(ownErr, theirErr, c.FS.RemoveAll(dir), c.checkRoom(other, raftlog.FolderBytes(c.FS, other), 0)); err != nil {
 		return err
 	}
-	newer, older, shared := sources[0], sources[1], []pebble.KeyRange{{Start: []byte{}}}
+	newer, older, shared := sources[0], sources[1], []pebble.KeyRange{{Start: []byte{0}}}
 	switch {
 	case own.Index == theirs.Index && own.Term == theirs.Term:
 	case own.Index > theirs.Index:
@@ -107,7 +107,7 @@ func (c Config) openDamaged(dir string) (*database, error) {
 
 // fill copies own, with the other's help in the shared ranges. Only the last may have no end.
 func (d *database) fill(ctx context.Context, own, other *database, shared []pebble.KeyRange) error {
-	from := []byte{}
+	from := []byte{0}
 	for _, keys := range shared {
 		if err := d.fillRange(ctx, from, keys.Start, own); err != nil {
 			return err

@@ -21,10 +21,18 @@ var spliceSeeds = flag.Uint64("splice-seeds", 20, "pairs of damaged databases to
 
 // damagedCopy writes the seed's history, with flushes and damage of its own. It returns what a sound copy would hold.
 func damagedCopy(t *testing.T, cfg Config, seed, own uint64) map[string]string {
+	return damagedCopyAt(t, cfg, seed, own, 600)
+}
+
+// damagedCopyAt ends at a given entry. Those after 600 change only keys from k1800 on.
+func damagedCopyAt(t *testing.T, cfg Config, seed, own, last uint64) map[string]string {
 	history, luck := rand.New(rand.NewPCG(seed, 0)), rand.New(rand.NewPCG(seed, own))
 	s, want := must(Open(cfg)), map[string]string{}
-	for index := range uint64(600) {
+	for index := range last {
 		at := history.IntN(2000)
+		if index >= 600 {
+			at = 1800 + at/10
+		}
 		key, end, kind := fmt.Sprintf("k%04d", at), fmt.Sprintf("k%04d", at+20), history.IntN(10)
 		must(0, s.Apply(index+1, func(_ pebble.Reader, batch *pebble.Batch) (*pb.QuorumApplied, error) {
 			applied := &pb.QuorumApplied{Index: index + 1, Term: 1}
@@ -35,7 +43,7 @@ func damagedCopy(t *testing.T, cfg Config, seed, own uint64) map[string]string {
 			want[key] = fmt.Sprint(history.Uint64(), history.Uint64())
 			return applied, batch.Set([]byte(key), []byte(want[key]), nil)
 		}))
-		if index == 599 || luck.IntN(150) == 0 {
+		if index == last-1 || luck.IntN(150) == 0 {
 			must(0, s.Flush(t.Context()))
 		} else if luck.IntN(400) == 0 {
 			must(0, s.Compact(t.Context(), []byte{0}, []byte("z")))
@@ -52,15 +60,26 @@ func damagedCopy(t *testing.T, cfg Config, seed, own uint64) map[string]string {
 
 // A table that cannot be read must never let an older value, or a deleted one, show through.
 func TestASpliceIsExactOrFails(t *testing.T) {
+	spliceCopies(t, 600, 600)
+	spliceCopies(t, 650, 600)
+	spliceCopies(t, 600, 650)
+}
+
+func spliceCopies(t *testing.T, ownLast, otherLast uint64) {
+	unchanged := func(pebble.Reader, *pb.QuorumApplied, *pb.QuorumApplied) ([]pebble.KeyRange, error) {
+		return []pebble.KeyRange{{Start: []byte("k"), End: []byte("k0500")}, {Start: []byte("k0520"), End: []byte("k1800")}}, nil
+	}
 	var spliced uint64
 	for seed := range *spliceSeeds {
 		own := Config{FS: vfs.NewMem(), Dir: "own", Load: func(pebble.Reader) error { return nil }, Failed: func(error) {}, Logger: slog.New(slog.DiscardHandler)}
 		own.Tune = func(o *pebble.Options) { o.DisableAutomaticCompactions, o.Levels[0].BlockSize = true, 256 }
 		other := own
 		other.Dir = "other"
-		want := damagedCopy(t, own, seed, 1)
-		damagedCopy(t, other, seed, 2)
-		if own.Splice(t.Context(), "other/"+fmt.Sprintf(liveName, 0), "spliced", nil) != nil {
+		want := damagedCopyAt(t, own, seed, 1, ownLast)
+		if theirs := damagedCopyAt(t, other, seed, 2, otherLast); otherLast > ownLast {
+			want = theirs
+		}
+		if own.Splice(t.Context(), "other/"+fmt.Sprintf(liveName, 0), "spliced", unchanged) != nil {
 			continue
 		}
 		spliced++
@@ -70,7 +89,7 @@ func TestASpliceIsExactOrFails(t *testing.T) {
 		for iter.First(); iter.Valid(); iter.Next() {
 			got[string(iter.Key())] = string(iter.Value())
 		}
-		if err := errors.Join(iter.Close(), s.Scan(t.Context()), s.Close()); err != nil || !maps.Equal(got, want) || s.Applied().Index != 600 {
+		if err := errors.Join(iter.Close(), s.Scan(t.Context()), s.Close()); err != nil || !maps.Equal(got, want) || s.Applied().Index != max(ownLast, otherLast) {
 			t.Errorf("seed %d: %v, with the keys %v", seed, err, slices.Sorted(maps.Keys(got)))
 		}
 	}
