@@ -31,14 +31,19 @@ func (t *trail) add(m *pb.ToClient, hosts []string) {
 	}
 }
 
-// explain is for a race that is over, or nil. It leaves out the reply's own times.
+// explain is for a race that is over, or nil, and the decision that account gave. It leaves out the reply's own times.
 func (r *race[T]) explain(d *choose.Decision, endpoint string) Explanation {
 	e := Explanation{Chance: d.Assignment.Probability}
-	if r == nil || r.attempt == nil {
+	var a *attempt
+	if r != nil {
+		if a = r.attempt; r.dropped != nil && r.dropped.place.Plan.Name == d.About {
+			a = r.dropped
+		}
+	}
+	if a == nil {
 		e.Cutoff, _ = d.Terms.Cutoffs(endpoint)
 		return e
 	}
-	a := r.attempt
 	e.Cutoff, e.Queued, e.Hosts = a.place.Cutoff.Sub(r.start), a.trail.queued, strings.Join(a.trail.hosts, ",")
 	return e
 }

@@ -31,7 +31,7 @@ type race[T any] struct {
 	attempt  *attempt // nil if no plan runs after all
 	value    *T       // valid once the attempt has ended as Enhanced
 	// dropped is the first choice, if work on it had begun when it gave way.
-	dropped *place.Attempt
+	dropped *attempt
 	// Once over, the decision is final, and nothing of the caller's request is read.
 	over bool
 }
@@ -84,7 +84,7 @@ func (r *race[T]) follow(a *attempt, goOn bool) *attempt {
 	defer r.mu.Unlock()
 	if a != nil && a == r.attempt && !r.over && a.place.Follow(mono.Now(), r.client.chooser, &r.in, rand.Uint64(), &r.decision) {
 		if a.place.Verdict == pb.Verdict_VERDICT_SWITCH {
-			r.dropped = a.place
+			r.dropped = a
 		}
 		r.client.vet(&r.decision)
 		r.pursueLocked()
@@ -137,8 +137,8 @@ func (r *race[T]) account(ending choose.Reason) (_ choose.Decision, _ choose.Rea
 	d := r.decision
 	switch {
 	case r.dropped != nil && (d.Plan == nil || ending == choose.Refused):
-		if d.About = r.dropped.Plan.Name; ending != choose.Failed {
-			ending = r.dropped.Missed()
+		if d.About = r.dropped.place.Plan.Name; ending != choose.Failed {
+			ending = r.dropped.place.Missed()
 		}
 		return d, ending, d.About
 	case d.Plan != nil:

@@ -79,6 +79,25 @@ func TestAFirstChoiceThatWasDroppedIsLateUnlessTheSecondHadItsTurn(t *testing.T)
 	}
 }
 
+func TestAFirstChoiceThatWasDroppedIsTheOneThatIsExplained(t *testing.T) {
+	first := func(ctx context.Context) (string, error) {
+		a := scopeOf(ctx).attempt
+		a.step(func(mono.Time) { a.trail.add(&pb.ToClient{}, []string{"shard-1"}) })
+		return judged(pb.Verdict_VERDICT_SWITCH)(ctx)
+	}
+	for _, share := range []float64{0, 1} {
+		c, in := withSecondChoice(t, share), &choose.Input{Has: func(string) bool { return true }}
+		d := c.script.Decide(in)
+		r := startRace(t.Context(), c, in, &d, mono.Now(), Plans[string]{"first": first, "second": judged(pb.Verdict_VERDICT_BUSY)})
+		r.awaitRemote(&Remote{}) // Its baseline never ends.
+		ending, _ := r.await(mono.Now(), nil)
+		d, _, _ = r.account(ending)
+		if why := r.explain(&d, ""); why.Cutoff != time.Minute || why.Hosts != "shard-1" {
+			t.Errorf("with a second choice for %v of requests: got %+v", share, why)
+		}
+	}
+}
+
 func TestAFirstChoiceThatACapRefusedEndsAsCapped(t *testing.T) {
 	first := func(ctx context.Context) (string, error) {
 		a := scopeOf(ctx).attempt
