@@ -3,9 +3,11 @@ package ebbgrpc
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
 	"github.com/lanternfeed/ebb/gate"
@@ -29,18 +31,24 @@ type storeConn struct {
 }
 
 func (c storeConn) Invoke(ctx context.Context, method string, in, out any, opts ...grpc.CallOption) error {
-	conn := c.baseline
-	if gate.IsExtra(ctx) {
-		conn = c.forPlans
+	conn, isExtra, withPeer := c.baseline, gate.IsExtra(ctx), opts
+	var server peer.Peer
+	if isExtra {
+		conn, withPeer = c.forPlans, append(slices.Clip(opts), grpc.Peer(&server))
 	}
 	var notFound error
+	unsent := false
 	err := client.Read(ctx, c.name, func() error {
-		err := conn.Invoke(ctx, method, in, out, opts...)
+		err := conn.Invoke(ctx, method, in, out, withPeer...)
+		unsent = status.Code(err) == codes.Unavailable && server.Addr == nil
 		if status.Code(err) == codes.NotFound {
 			notFound, err = err, nil
 		}
 		return err
 	})
+	if isExtra && unsent { // Baseline may be waiting for detached work, and its own connection may be sound.
+		return extra.Trespass(ctx, err, func() error { return c.baseline.Invoke(ctx, method, in, out, opts...) })
+	}
 	return cmp.Or(err, notFound)
 }
 

@@ -30,6 +30,12 @@ type passage struct {
 	failed atomic.Pointer[error]
 }
 
+// trespass fails the plan, and sends only the commands of its detached work on through baseline's client. A hook may have given ctx no mark.
+func (p *passage) trespass(ctx context.Context, why error, onBaselines sender, cmds []redis.Cmder) error {
+	p.failed.CompareAndSwap(nil, &why)
+	return trespass(p.plan, why, func(_ context.Context, cmds []redis.Cmder) error { return onBaselines(withoutPassage(ctx), cmds) }, cmds)
+}
+
 type passageKey struct{}
 
 // withoutPassage makes later tails take a context's commands for baseline's.
@@ -85,6 +91,17 @@ func (r *reader) exchange(ctx context.Context, cmds []redis.Cmder, p *passage, o
 	answer := check.around(ctx, cmds)
 	if len(cmds) == 1 { // go-redis would do this only after its hooks.
 		cmds[0].SetErr(answer)
+	}
+	// Only a read with limits of its own may be detached. The failure of any other must reach the store's dispatcher first.
+	if timeout, detached := client.OwnLimits(p.plan); detached || !timeout.IsZero() {
+		if again, why := unrun(cmds); why != nil {
+			failAll(again, nil)
+			if answer = p.trespass(ctx, why, onBaselines, again); len(cmds) == 1 {
+				cmds[0].SetErr(answer)
+			} else if i := slices.IndexFunc(cmds, func(cmd redis.Cmder) bool { return cmd.Err() != nil }); i >= 0 {
+				answer = cmds[i].Err()
+			}
+		}
 	}
 	for _, cmd := range cmds {
 		r.missing.note(p.plan, cmd)

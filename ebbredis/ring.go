@@ -68,14 +68,10 @@ func (c *shardCheck) around(ctx context.Context, cmds []redis.Cmder) error {
 
 // send passes commands to next only while the Rings agree.
 func (c *shardCheck) send(ctx context.Context, cmds []redis.Cmder, next sender) error {
-	err := c.sameShards(cmds)
-	if err == nil {
-		return next(ctx, cmds)
+	if err := c.sameShards(cmds); err != nil {
+		return c.trespass(ctx, err, c.onBaselines, cmds)
 	}
-	c.failed.CompareAndSwap(nil, &err)
-	return trespass(c.plan, err, func(_ context.Context, cmds []redis.Cmder) error { // A hook may have given ctx no mark.
-		return c.onBaselines(withoutPassage(ctx), cmds)
-	}, cmds)
+	return next(ctx, cmds)
 }
 
 // checkAtShard repeats a read's check once its Ring has chosen this shard, at each try. Nothing

@@ -1,6 +1,6 @@
 # A detached Redis read got Ebb's error, though it had its answer
 
-**Found by:** A model, reading [the fix for Rings](bug-ring-serves-plans-without-a-shard.md), and another that wrote the test.
+**Found by:** A model, reading [the fix for Rings](bug-ring-serves-plans-without-a-shard.md), and another that wrote the test. A tester, also a model, showed it on real processes: 19 of 28,422 requests failed over 20 changes of shards. With the fix none of 27,660 did.
 
 **How it showed:** A plan starts a read that baseline shares, such as a cache's fill, on a detached context. It got `context canceled` while the two Rings differed, and Ebb's own error if they came to differ during the read. It also got `context canceled` when a hook had retried, or answered from a fallback. Every request that shared the read got the same.
 

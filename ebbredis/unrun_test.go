@@ -1,0 +1,119 @@
+package ebbredis_test
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"strings"
+	"testing"
+
+	"github.com/redis/go-redis/v9"
+
+	"github.com/lanternfeed/ebb/ebbredis"
+)
+
+// losesAnswers is a connection that breaks once it has sent the named command.
+type losesAnswers struct {
+	net.Conn
+	of   string
+	sent bool
+}
+
+func (c *losesAnswers) Write(p []byte) (int, error) {
+	c.sent = strings.Contains(string(p), c.of)
+	return c.Conn.Write(p)
+}
+
+func (c *losesAnswers) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if c.sent {
+		_ = c.Close()
+		return 0, io.EOF
+	}
+	return n, err
+}
+
+func TestADetachedCommandThatThePlansClientCannotRunGoesToBaselinesOnce(t *testing.T) {
+	const keys = 6
+	primary, _ := startRedis(t)
+	replica, _ := startRedis(t)
+	silent, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer silent.Close()
+	host, port, _ := net.SplitHostPort(silent.Addr().String())
+	if err := replica.Do(t.Context(), "replicaof", host, port).Err(); err != nil {
+		t.Fatal(err)
+	}
+	// open gives a Ring whose shard b is at the given socket.
+	open := func(b string, loses bool) *redis.Ring {
+		ring := redis.NewRing(&redis.RingOptions{
+			Addrs: map[string]string{"a": "a:1", "b": "b:1"}, HeartbeatFn: alwaysUp, MaxRetries: -1, DialerRetries: 1,
+			Dialer: func(ctx context.Context, _, addr string) (net.Conn, error) {
+				if addr == "a:1" {
+					return new(net.Dialer).DialContext(ctx, "unix", primary.Options().Addr)
+				}
+				conn, err := new(net.Dialer).DialContext(ctx, "unix", b)
+				if loses && err == nil {
+					conn = &losesAnswers{Conn: conn, of: "incr"}
+				}
+				return conn, err
+			},
+		})
+		closing(t, ring)
+		return ring
+	}
+	gone := primary.Options().Addr + "-gone"
+	for name, c := range map[string]struct {
+		forPlans          *redis.Ring
+		on                func(*redis.Ring) redis.Cmdable
+		together          bool // All keys are on shard b.
+		attached, answers bool
+	}{
+		"commands":          {forPlans: open(gone, false), answers: true},
+		"a pipeline":        {forPlans: open(gone, false), on: func(r *redis.Ring) redis.Cmdable { return r.Pipeline() }, answers: true},
+		"a transaction":     {forPlans: open(gone, false), on: func(r *redis.Ring) redis.Cmdable { return r.TxPipeline() }, together: true, answers: true},
+		"a replica's write": {forPlans: open(replica.Options().Addr, false), answers: true},
+		"a lost answer":     {forPlans: open(primary.Options().Addr, true)},
+		"the plan's own":    {forPlans: open(gone, false), together: true, attached: true},
+	} {
+		rdb := open(primary.Options().Addr, false)
+		ebbredis.Store("features", rdb, c.forPlans)
+		var names []string
+		for i := 0; len(names) < keys; i++ {
+			key := fmt.Sprint(name, i)
+			if shard, _ := rdb.GetShardClientForKey(key); (shard.Options().Addr == "b:1") == (c.together || len(names)%2 == 0) {
+				names = append(names, key)
+			}
+		}
+		got := make(chan []redis.Cmder, 1)
+		res := do(t.Context(), t, base, func(ctx context.Context) string {
+			var on redis.Cmdable = rdb
+			if c.on != nil {
+				on = c.on(rdb)
+			}
+			if !c.attached {
+				ctx = context.WithoutCancel(ctx)
+			}
+			var cmds []redis.Cmder
+			for _, key := range names {
+				cmds = append(cmds, on.Incr(ctx, key))
+			}
+			if pipe, ok := on.(redis.Pipeliner); ok {
+				if _, err := pipe.Exec(ctx); err != nil {
+					cmds[0].SetErr(err)
+				}
+			}
+			got <- cmds
+			return "plan"
+		})
+		for i, cmd := range <-got {
+			ran := primary.Get(t.Context(), names[i]).Val()
+			if res.Value != "base" || c.answers && cmd.Err() != nil || ran != map[bool]string{false: "1"}[c.attached] {
+				t.Errorf("%s: got %v, which ran %q times, and the reply %q", name, cmd, ran, res.Value)
+			}
+		}
+	}
+}
