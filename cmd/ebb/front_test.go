@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -26,6 +27,7 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/ops/trialca/catest"
+	"github.com/lanternfeed/ebb/internal/value/token"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 	"github.com/lanternfeed/ebb/transport"
 )
@@ -320,5 +322,29 @@ func TestUnderTLSAFrontTakesEitherVersionOfHTTP(t *testing.T) {
 			conn.Close()
 		}
 		l.Close()
+	}
+}
+
+func TestLongNamesTakeNoHeadPastNginxsLimit(t *testing.T) {
+	slowtest.Sweep(t)
+	t.Parallel()
+	const nginxLimit = 4 << 10
+	long := strings.Repeat("n", token.MaxName)
+	backend := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { w.Header()["Why"] = r.Header["Why"] }))
+	t.Cleanup(backend.Close)
+	pilot := startPilot(t, writeFile(t, "ebb.yaml", strings.NewReplacer("better", long, "v1", long).Replace(modelConfig)), transport.Config{})
+	spawnReplicas(t, 1, backend.URL, pilot.Relay)
+	_, addrs := spawnFront(t, backend.URL, pilot.Relay, "--route", "/long plan="+long+" pool=model endpoint=home")
+	ask := func(own int) (head string) {
+		conn := must(net.Dial("tcp", addrs.Listen))
+		defer conn.Close()
+		fmt.Fprintf(conn, "POST /long HTTP/1.0\r\nEbb-User: %d\r\nEbb-Segment: %s\r\nWhy: %s\r\n\r\n", rand.Int(), long, strings.Repeat("a", own))
+		return string(must(io.ReadAll(conn)))
+	}
+	eventually(t, "a long token", func() bool { return len(ask(0)) > 700 })
+	for own := 3000; own < 3950; own += 10 {
+		if head := ask(own); len(head) > nginxLimit || !strings.Contains(head, "Ebb-Label: ") {
+			t.Errorf("a header of %d bytes gives a head of %d: %s", own, len(head), strings.Replace(head, strings.Repeat("a", own), "", 1))
+		}
 	}
 }

@@ -10,7 +10,9 @@ import (
 	"net/http/httptest"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -116,6 +118,12 @@ func TestAStopWaitsForAProxysWarmUpCall(t *testing.T) {
 	pilot := startPilot(t, writeFile(t, "ebb.yaml", modelConfig), transport.Config{})
 	spawnEbb(t, "proxy", "--pool", "model", "--backend", backend.URL, "--slots", "2", "--warmup", "/warm", "--timeout", "1h", "--relay", pilot.Relay, "--http", freeAddr())
 	eventually(t, "the warm-up", func() bool { return begun.Err() != nil })
+	expectAStopToAwait(t, pilot, answer)
+}
+
+// expectAStopToAwait checks that a stop is confirmed only once the backend has answered.
+func expectAStopToAwait(t *testing.T, pilot serverAddrs, answer func()) {
+	t.Helper()
 	stop := spawnEbb(t, "stop", "--wait", "--server", pilot.Server, "--timeout", patience.String())
 	eventually(t, "the stop to name the proxy", func() bool {
 		if said := stop.stdout.String(); strings.Contains(said, "Confirmed") {
@@ -126,6 +134,54 @@ func TestAStopWaitsForAProxysWarmUpCall(t *testing.T) {
 	if answer(); stop.wait() != 0 {
 		t.Errorf("after the call: %s", stop.stderr.String())
 	}
+}
+
+func TestAStopWaitsForACallThatTheProxyHasTakenForHung(t *testing.T) {
+	slowtest.Sweep(t)
+	t.Parallel()
+	answered, answer := context.WithCancel(t.Context())
+	defer answer()
+	backend := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { <-answered.Done() }))
+	t.Cleanup(backend.Close)
+	pilot := startPilot(t, writeFile(t, "ebb.yaml", modelConfig), transport.Config{})
+	proxy := spawnEbb(t, "proxy", "--pool", "model", "--backend", backend.URL, "--slots", "1", "--timeout", "1s", "--relay", pilot.Relay, "--http", freeAddr())
+	startService(t, transport.Config{}, callOverHTTP, pilot.Relay)
+	eventually(t, "a hung call", func() bool { return strings.Contains(proxy.stderr.String(), "a hung call keeps its slot") })
+	expectAStopToAwait(t, pilot, answer)
+}
+
+func TestALongOutageLeavesNoHungReplicaReady(t *testing.T) {
+	slowtest.Sweep(t)
+	t.Parallel()
+	server := spawnEbb(t, "server", "--json", "--bootstrap", "--config", writeFile(t, "ebb.yaml", modelConfig), "--data", t.TempDir(),
+		"--listen", freeAddr(), "--relay-listen", freeAddr(), "--http", freeAddr())
+	var pilot serverAddrs
+	server.firstJSON(&pilot)
+	defer signalAll(syscall.SIGCONT, server)
+	startHung := func(more ...string) (ready func() bool) {
+		backend := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { <-t.Context().Done() }))
+		t.Cleanup(backend.Close)
+		proxy := spawnEbb(t, append(more, "--json", "--pool", "model", "--backend", backend.URL, "--slots", "2", "--warmup", "/warm", "--timeout", "300ms",
+			"--relay", pilot.Relay, "--http", freeAddr())...)
+		var addrs proxyAddrs
+		proxy.firstJSON(&addrs)
+		eventually(t, "a warm-up to hang", func() bool { return strings.Contains(proxy.stderr.String(), "had no answer") })
+		return func() bool {
+			code, _ := fetch(http.DefaultClient, http.MethodGet, addrs.HTTP+"/readyz", nil)
+			return code == http.StatusOK
+		}
+	}
+	aloneIsReady, sharedIsReady := startHung("proxy"), startHung("proxy", "--baseline", freeAddr())
+	signalAll(syscall.SIGSTOP, server)
+	time.Sleep(time.Minute) // That is how long a failed warm-up stands.
+	eventually(t, "a shared backend to be given baseline again", sharedIsReady)
+	for range 20 {
+		if time.Sleep(100 * time.Millisecond); aloneIsReady() {
+			t.Fatal("a hung replica with no baseline is ready")
+		}
+	}
+	signalAll(syscall.SIGCONT, server)
+	eventually(t, "the shared backend to be found hung", func() bool { return !sharedIsReady() })
 }
 
 func TestProxyInFrontOfGRPCUnderTLS(t *testing.T) {

@@ -125,10 +125,7 @@ func FuzzAnyBytesEndCleanly(f *testing.F) {
 func TestACallerWhoseCertificateHasExpiredGetsBaselineAndIsSentAway(t *testing.T) {
 	dir := must(must(trialca.Open(t.TempDir())).Issue(trialca.Holder{Name: "caller", Roles: []transport.Role{transport.Client}, Life: -time.Second}))
 	// This handshake takes it, as one did before it expired.
-	lax := &tls.Config{
-		InsecureSkipVerify: true, ClientAuth: tls.RequireAnyClientCert,
-		Certificates: []tls.Certificate{must(tls.LoadX509KeyPair(dir+"/"+transport.CertFile, dir+"/"+transport.KeyFile))},
-	}
+	lax := presenting(dir)
 	f, _ := startFront(t, serveHTTP(t, light), ebbtest.Enhanced(t, "heavy", heavy))
 	l := tls.NewListener(listen(), lax)
 	go f.Serve(l)
@@ -156,7 +153,7 @@ func TestAKilledFrontDoesNotPassForTheEndOfAnAnswer(t *testing.T) {
 
 func TestBehindEitherSidecarsTLSTheSchemeIsThatOfTheBackendsConnection(t *testing.T) {
 	certs := catest.New(t)(transport.Client)
-	secure := &tls.Config{InsecureSkipVerify: true, Certificates: []tls.Certificate{must(tls.LoadX509KeyPair(certs.CertDir+"/"+transport.CertFile, certs.CertDir+"/"+transport.KeyFile))}}
+	secure := presenting(certs.CertDir)
 	backend := listen()
 	defer backend.Close()
 	f, _ := startFront(t, backend.Addr().String(), nil)

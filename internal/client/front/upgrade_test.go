@@ -57,6 +57,17 @@ func TestARequestAheadOfAnUpgradesAnswerReachesABackendThatWaitsForIt(t *testing
 	}
 }
 
+func TestARequestAheadOfAnUpgradesAnswerWaitsASecondByDefault(t *testing.T) {
+	t.Parallel()
+	asShipped := func(f *Front) { f.grantWithin = New(f.Config).grantWithin }
+	began := time.Now()
+	w := connect(t, ebbtest.Baseline(t), askUpgrade+plainGet, asShipped)
+	w.expect(t, askUpgrade+plainGet)
+	if waited := time.Since(began); waited < time.Second || w.front.grantWithin != time.Second {
+		t.Errorf("it came after %v, with a wait of %v", waited, w.front.grantWithin)
+	}
+}
+
 func TestARequestThatWentAheadOfASlowRefusalIsAnsweredAndForgesNothing(t *testing.T) {
 	w := connect(t, ebbtest.Baseline(t), askUpgrade+plainGet, hasty)
 	w.expect(t, askUpgrade+plainGet)
