@@ -36,6 +36,7 @@ type backends struct {
 	// oneShot is whether callers were last seen to close after one call, and not to make a second.
 	oneShot atomic.Bool
 	busy    atomic.Int64 // HTTP/1 connections that have a request
+	short   shortTimeout
 
 	mu    sync.Mutex
 	idle  map[*visitor]*backendConn
@@ -58,9 +59,12 @@ func (c *backendConn) mayTimeOut(now, callerIdleSince time.Time) bool {
 	if _, timeout, ok := strings.Cut(strings.ToLower(c.answer.header.Get("Keep-Alive")), "timeout="); ok {
 		_, _ = fmt.Sscanf(timeout, "%d", &stated)
 	}
-	seconds, held := (idle + idleSlack).Truncate(time.Second), callerIdleSince.Sub(c.used) > settleTime
+	seconds, held := (idle + idleSlack).Truncate(time.Second), c.wasHeld(callerIdleSince)
 	return idle+safeIdle >= time.Duration(stated)*time.Second || seconds > 0 && (held || seconds > now.Sub(callerIdleSince))
 }
+
+// wasHeld reports whether the caller got its last answer well after the backend had given it.
+func (c *backendConn) wasHeld(answered time.Time) bool { return answered.Sub(c.used) > settleTime }
 
 // connectTo dials for as long as the caller waits and the front is open. A dial that stalls holds up a drain.
 func (v *visitor) connectTo(addr string) (conduit.Dialed, error) {
@@ -109,7 +113,7 @@ func (b *backends) take(caller *visitor) *backendConn {
 	conn := b.idle[caller]
 	delete(b.idle, caller)
 	b.mu.Unlock()
-	if conn == nil || conn.closeIfSpent() {
+	if conn == nil || b.closeIfSpent(conn) {
 		return nil
 	}
 	return conn
@@ -144,16 +148,17 @@ func (b *backends) idleCount() int {
 func (b *backends) closeSpent() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	maps.DeleteFunc(b.idle, func(_ *visitor, conn *backendConn) bool { return conn.closeIfSpent() })
+	maps.DeleteFunc(b.idle, func(_ *visitor, conn *backendConn) bool { return b.closeIfSpent(conn) })
 	if b.sweep = nil; len(b.idle) > 0 {
 		b.sweep = time.AfterFunc(sweepEvery, b.closeSpent)
 	}
 }
 
 // closeIfSpent closes an idle connection on which anything has come, since that would pass for the next answer.
-func (c *backendConn) closeIfSpent() bool {
+func (b *backends) closeIfSpent(c *backendConn) bool {
 	spent := c.in.Buffered() > 0 || !conduit.IsSilent(c.Conn)
 	if spent {
+		b.short.closed(time.Now(), c.used)
 		c.release()
 	}
 	return spent

@@ -238,7 +238,8 @@ func (x *exchange) backendCloses() bool { return x.response.last || x.response.l
 func (x *exchange) fits(conn *backendConn) bool {
 	succeeded := conn.answer.status < http.StatusMultipleChoices // Some servers close after a refusal without saying so.
 	callerRepeats := x.request.method == http.MethodGet || x.request.method == http.MethodHead
-	return (succeeded || callerRepeats) && !conn.mayTimeOut(time.Now(), x.answered)
+	mayClose := conn.wasHeld(x.answered) && x.backends.short.afterHold()
+	return (succeeded || callerRepeats) && !mayClose && !conn.mayTimeOut(time.Now(), x.answered)
 }
 
 // giveBack waits for the upload, and parts with the backend's connection. ending is io.EOF after a whole answer.
