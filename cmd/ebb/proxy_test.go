@@ -118,12 +118,6 @@ func TestAStopWaitsForAProxysWarmUpCall(t *testing.T) {
 	pilot := startPilot(t, writeFile(t, "ebb.yaml", modelConfig), transport.Config{})
 	spawnEbb(t, "proxy", "--pool", "model", "--backend", backend.URL, "--slots", "2", "--warmup", "/warm", "--timeout", "1h", "--relay", pilot.Relay, "--http", freeAddr())
 	eventually(t, "the warm-up", func() bool { return begun.Err() != nil })
-	expectAStopToAwait(t, pilot, answer)
-}
-
-// expectAStopToAwait checks that a stop is confirmed only once the backend has answered.
-func expectAStopToAwait(t *testing.T, pilot serverAddrs, answer func()) {
-	t.Helper()
 	stop := spawnEbb(t, "stop", "--wait", "--server", pilot.Server, "--timeout", patience.String())
 	eventually(t, "the stop to name the proxy", func() bool {
 		if said := stop.stdout.String(); strings.Contains(said, "Confirmed") {
@@ -147,7 +141,20 @@ func TestAStopWaitsForACallThatTheProxyHasTakenForHung(t *testing.T) {
 	proxy := spawnEbb(t, "proxy", "--pool", "model", "--backend", backend.URL, "--slots", "1", "--timeout", "1s", "--relay", pilot.Relay, "--http", freeAddr())
 	startService(t, transport.Config{}, callOverHTTP, pilot.Relay)
 	eventually(t, "a hung call", func() bool { return strings.Contains(proxy.stderr.String(), "a hung call keeps its slot") })
-	expectAStopToAwait(t, pilot, answer)
+	var stop *process
+	eventually(t, "a stop to name the proxy", func() bool {
+		// On a machine that stalls until the proxy's lease has ended, a stop rightly says that it has not heard from it.
+		if stop == nil || strings.Contains(stop.stdout.String(), "Confirmed at 0 of 1 gates") {
+			stop = spawnEbb(t, "stop", "--wait", "--server", pilot.Server, "--timeout", patience.String())
+		}
+		if said := stop.stdout.String(); strings.Contains(said, "Confirmed at every gate") {
+			t.Fatalf("with a call in the backend: %s", said)
+		}
+		return strings.Contains(stop.stderr.String(), "A call has yet to end")
+	})
+	if answer(); stop.wait() != 0 {
+		t.Errorf("after the call: %s", stop.stderr.String())
+	}
 }
 
 func TestALongOutageLeavesNoHungReplicaReady(t *testing.T) {
@@ -161,17 +168,26 @@ func TestALongOutageLeavesNoHungReplicaReady(t *testing.T) {
 	startHung := func(more ...string) (ready func() bool) {
 		backend := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { <-t.Context().Done() }))
 		t.Cleanup(backend.Close)
-		proxy := spawnEbb(t, append(more, "--json", "--pool", "model", "--backend", backend.URL, "--slots", "2", "--warmup", "/warm", "--timeout", "300ms",
-			"--relay", pilot.Relay, "--http", freeAddr())...)
 		var addrs proxyAddrs
-		proxy.firstJSON(&addrs)
-		eventually(t, "a warm-up to hang", func() bool { return strings.Contains(proxy.stderr.String(), "had no answer") })
+		// A proxy that has had no lease for its first 3 s is excused from its warm-up, so such a start does not count.
+		eventually(t, "a prompt start", func() bool {
+			began := time.Now()
+			proxy := spawnEbb(t, append([]string{"proxy", "--json", "--pool", "model", "--backend", backend.URL, "--slots", "2", "--warmup", "/warm",
+				"--timeout", "300ms", "--relay", pilot.Relay, "--http", freeAddr()}, more...)...)
+			proxy.firstJSON(&addrs)
+			eventually(t, "a warm-up to hang", func() bool { return strings.Contains(proxy.stderr.String(), "had no answer") })
+			if time.Since(began) < 3*time.Second {
+				return true
+			}
+			proxy.end(syscall.SIGKILL)
+			return false
+		})
 		return func() bool {
 			code, _ := fetch(http.DefaultClient, http.MethodGet, addrs.HTTP+"/readyz", nil)
 			return code == http.StatusOK
 		}
 	}
-	aloneIsReady, sharedIsReady := startHung("proxy"), startHung("proxy", "--baseline", freeAddr())
+	aloneIsReady, sharedIsReady := startHung(), startHung("--baseline", "127.0.0.1:0")
 	signalAll(syscall.SIGSTOP, server)
 	time.Sleep(time.Minute) // That is how long a failed warm-up stands.
 	eventually(t, "a shared backend to be given baseline again", sharedIsReady)
