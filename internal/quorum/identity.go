@@ -26,6 +26,11 @@ func (n *Node) FoundedWithID() bool {
 	return len(forks) > 0 && forks[0].End == nil
 }
 
+// Forked reports whether the node's history comes from an override or a rebuild, which may have given up entries.
+func (n *Node) Forked() bool {
+	return slices.ContainsFunc(n.seated().GetForks(), func(f *pb.QuorumFork) bool { return f.End != nil })
+}
+
 // Claim says where the node's group is and has been.
 func (n *Node) Claim() identity.Claim { return identity.ClaimOf(n.cfg.Group, n.seated()) }
 

@@ -6,6 +6,8 @@
 
 **Cause:** `placeOldHours` gives the old hours to the account's pools, and not to those of the imported part. The second cluster then exports them as its own.
 
-**Fix:** None yet, for lack of time. The one to try places the hours in each imported part. The repricing was not undone, since without it every upgraded cluster keeps a wrong price.
+**Fix:** Old hours are placed in each imported part first, so a cluster's own part has only its own. The saved format is the same.
 
-**Test:** `TestHoursOf04ThatAreImportedByTwoWaysArePricedOnce` is expected to fail.
+**Test:** `TestHoursOf04ThatAreImportedByTwoWaysArePricedOnce`, in each order, and with a plan on several pools. Without the fix an hour costs 1,499 at a price of 1,000.
+
+**Cost:** None.

@@ -12,4 +12,14 @@
 
 **Cost:** One more checkpoint for each pass of such an import.
 
-**Left:** A controller's folder that is imported before its ledger's, into a cluster with records of its own, marks nothing, and a controller may act for a second on estimates from before the mark. The controller cannot tell how old an estimate's records are. `TestAWithdrawalThatIsImportedAheadOfItsLedgerOutlastsEarlierEstimates` is expected to fail.
+## A controller's folder that came first
+
+That marked nothing, since no ledger came with it. A controller could also act for a second on estimates from before the mark.
+
+**Fix:** An import that brings a withdrawal has the target's ledger mark its estimates first, by restoring an empty backup. The leader then lets none that it holds acquit a plan, and drops any that were on their way.
+
+**Tests:** `TestAControllersFolderKeepsItsWithdrawalBesideTheTargetsEarlierGain`, `TestAWithdrawalThatIsImportedAheadOfItsLedgerOutlastsEarlierEstimates` and `TestEstimatesThatWereOnTheirWayDuringAnImportEndNoWithdrawal`. Each fails without its part.
+
+**Considered:** The controller alone could ask that an estimate's window begin after the import. But a window starts again only at a change, so a plan that helps throughout would never return.
+
+**Cost:** One more checkpoint. While the target's ledger is full, such an import brings stops and limits, and then fails.

@@ -72,7 +72,7 @@ func (s adminService) Inherit(ctx context.Context, req *ebbv1.InheritRequest) (*
 	if key := req.GetUserKey(); len(key) > 0 && len(key) < keySize {
 		return nil, status.Errorf(codes.InvalidArgument, "a key has at least %d bytes", keySize)
 	}
-	err := s.c.save(ctx, func(now mono.Time, t *term) { t.Inherit(now, req, s.c.store.snapshot().origin()) })
+	err := s.c.save(ctx, func(now mono.Time, t *term) { s.c.inherit(now, t, req) })
 	if err == nil && len(req.GetUserKey()) > 0 {
 		_, err = s.c.propose(ctx, &ebbv1.ControllerCommand{Command: &ebbv1.ControllerCommand_UserKey{UserKey: req.GetUserKey()}})
 	}
@@ -80,4 +80,11 @@ func (s adminService) Inherit(ctx context.Context, req *ebbv1.InheritRequest) (*
 		return nil, s.redirect(err.Error())
 	}
 	return &ebbv1.InheritResponse{}, nil
+}
+
+func (c *Controller) inherit(now mono.Time, t *term, from *ebbv1.InheritRequest) {
+	c.mu.Lock()
+	t.imports++
+	c.mu.Unlock()
+	t.Inherit(now, from, c.store.snapshot().origin())
 }

@@ -39,6 +39,8 @@ type term struct {
 	estimated mono.Time // or else when the term began
 	// stopping counts the stops that the group has yet to write. They bind already, since leases need no disk.
 	stopping int
+	// imports counts those of other clusters. Estimates that were asked for before one could end the withdrawals that it brought.
+	imports int
 }
 
 // enforce puts the operators' decisions in force.
@@ -220,7 +222,9 @@ func (c *Controller) save(ctx context.Context, prepare func(mono.Time, *term)) e
 func (c *Controller) estimate(ctx context.Context) {
 	var missingIsZero bool
 	var uses *ebbv1.OutcomeUses
+	var imports int
 	c.decide(func(_ mono.Time, t *term) {
+		imports = t.imports
 		// With no plan there is nothing to say of outcomes. The ledger may be following those of a cluster that it is taking over.
 		if cfg := t.settings.Config; len(cfg.Plans) > 0 {
 			missingIsZero, uses = cfg.Measure.MissingIsZero, cfg.OutcomeUses()
@@ -230,6 +234,9 @@ func (c *Controller) estimate(ctx context.Context) {
 	defer cancel()
 	if estimates, err := c.cfg.Ledger.EstimatesFor(ctx, missingIsZero, uses); err == nil {
 		c.decide(func(now mono.Time, t *term) {
+			if t.imports != imports {
+				return
+			}
 			t.Estimates(estimates)
 			t.estimated, c.clock.prunedBefore = now, time.Unix(estimates.GetPrunedBefore(), 0)
 		})

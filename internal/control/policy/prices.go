@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/lanternfeed/ebb/internal/base/spelling"
 	"github.com/lanternfeed/ebb/internal/ops/config"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -37,7 +39,8 @@ func (a *account) addCost(sign float64, part *pb.PlanCost) {
 
 // reprice leaves a pool that is no longer configured at its last price.
 func (p *plan) reprice(pools []config.Pool) {
-	p.placeOldHours(pools)
+	p.placeImportedHours(pools)
+	p.placeOldHours(p.Stages, pools)
 	for _, on := range pools {
 		for i := range p.poolCosts {
 			if c := &p.poolCosts[i]; spelling.Same(c.pool, on.Name) {
@@ -47,35 +50,50 @@ func (p *plan) reprice(pools []config.Pool) {
 	}
 }
 
+// placeImportedHours places each cluster's old hours in its own part, so that none are passed on as this cluster's.
+func (p *plan) placeImportedHours(pools []config.Pool) {
+	p.imported = slices.Clone(p.imported)
+	for i, part := range p.imported {
+		alone := account{total: spending{used: part.CpuSeconds}, money: part.Cost, poolCosts: restorePoolCosts(part.PoolCosts)}
+		alone.placeOldHours(p.Stages, pools)
+		placed := Shallow(part)
+		placed.Cost, placed.PoolCosts = alone.money, alone.savePoolCosts()
+		if !proto.Equal(placed, part) {
+			p.exchange(part, placed)
+			p.imported[i] = placed
+		}
+	}
+}
+
 // placeOldHours gives pools the hours that version 0.4 counted, which did not save where they were spent.
 // They are split as the stages' costs are. That is a guess if there are several pools, so a cost that they had then stands until a price changes.
-func (p *plan) placeOldHours(pools []config.Pool) {
-	hours, money := p.total.used/3600, p.money
-	for _, c := range p.poolCosts {
+func (a *account) placeOldHours(stages []config.Stage, pools []config.Pool) {
+	hours, money := a.total.used/3600, a.money
+	for _, c := range a.poolCosts {
 		hours, money = hours-c.hours, money-c.hours*c.price
 	}
 	const rounding = 1e-9
 	var all time.Duration
 	costs := make([]time.Duration, len(pools))
 	for i, on := range pools {
-		for _, s := range p.Stages {
+		for _, s := range stages {
 			if s.Pool == on.Name && !on.Store {
 				costs[i], all = costs[i]+s.Cost, all+s.Cost
 			}
 		}
 	}
-	if hours <= rounding*p.total.used || all == 0 {
+	if hours <= rounding*a.total.used || all == 0 {
 		return
 	}
-	had := p.money
-	p.money -= money
+	had := a.money
+	a.money -= money
 	for i, on := range pools {
 		if costs[i] > 0 {
-			p.charge(on, hours*float64(costs[i])/float64(all))
+			a.charge(on, hours*float64(costs[i])/float64(all))
 		}
 	}
-	if exact := slices.Contains(costs, all) && !slices.ContainsFunc(p.Stages, func(s config.Stage) bool { return s.Or != "" }); !exact && money > rounding*had {
-		p.money = had
+	if exact := slices.Contains(costs, all) && !slices.ContainsFunc(stages, func(s config.Stage) bool { return s.Or != "" }); !exact && money > rounding*had {
+		a.money = had
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/base/knownbug"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -43,21 +42,28 @@ func TestACorrectedPriceReachesTheHoursThatVersion04Costed(t *testing.T) {
 	w.within("the cost of a CPU-hour", big.Cost/big.CpuHours, 999, 1001)
 }
 
-// This is expected to fail: journal/bugs/bug-import-by-two-ways-doubles-old-hours.md.
 func TestHoursOf04ThatAreImportedByTwoWaysArePricedOnce(t *testing.T) {
 	t.Parallel()
+	priced := strings.Replace(twoLevers, "web: {kind: reserved}", "web: {kind: reserved, cost_per_hour: 3}", 1)
 	costsOf := func(w *world, origin uint64) []*pb.PlanCost {
 		w.run(4 * time.Second)
 		return Costs(&pb.PolicyState{Plans: w.brain.accounts.save()}, origin)
 	}
-	old, middle, last := costsOf(newWorld(t, twoLevers), 1), newWorld(t, twoLevers), newWorld(t, twoLevers)
+	old, middle := costsOf(newWorld(t, priced), 1), newWorld(t, priced)
 	for _, c := range old {
 		c.PoolCosts = nil
 	}
 	middle.brain.InheritCosts(old, 2)
-	last.brain.InheritCosts(old, 3)
-	last.brain.InheritCosts(costsOf(middle, 2), 3)
-	last.brain.SetConfig(last.now, last.parse(strings.Replace(twoLevers, "cost_per_hour: 2", "cost_per_hour: 1000", 1)))
-	big := last.brain.Status(last.now).Plans[0]
-	knownbug.Shows(t, big.Cost/big.CpuHours > 1001, "the middle cluster gives the old hours' pools as its own")
+	passedOn := costsOf(middle, 2)
+	wide := middle.brain.Status(middle.now).Plans[1].Cost
+	for _, imports := range [][][]*pb.PlanCost{{old, passedOn}, {passedOn, old}, {passedOn}, {old, passedOn, old, passedOn}} {
+		last := newWorld(t, priced)
+		for _, costs := range imports {
+			last.brain.InheritCosts(costs, 3)
+		}
+		last.within("the cost of a plan on several pools, over its cost before", last.brain.Status(last.now).Plans[1].Cost/wide, 0.999, 1.001)
+		last.brain.SetConfig(last.now, last.parse(strings.Replace(priced, "cost_per_hour: 2", "cost_per_hour: 1000", 1)))
+		big := last.brain.Status(last.now).Plans[0]
+		last.within("the cost of a CPU-hour", big.Cost/big.CpuHours, 999, 1001)
+	}
 }

@@ -11,7 +11,6 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
-	"github.com/lanternfeed/ebb/internal/base/knownbug"
 	"github.com/lanternfeed/ebb/internal/control/policy"
 	"github.com/lanternfeed/ebb/internal/ops/config"
 	"github.com/lanternfeed/ebb/internal/value/feature"
@@ -182,10 +181,18 @@ func TestAWithdrawalThatIsImportedAheadOfItsLedgerOutlastsEarlierEstimates(t *te
 	t.Parallel()
 	w := newWorld(t, guarded, "a")
 	w.tenants[0].rate = 100
-	w.all.Estimates(w.now, &pb.Estimates{Estimates: []*pb.Estimate{{Plan: "a", Version: "v1", Uplift: 2, Low: 1, High: 3}}})
+	gain := &pb.Estimates{Estimates: []*pb.Estimate{{Plan: "a", Version: "v1", Uplift: 2, Low: 1, High: 3}}}
+	w.all.Estimates(w.now, gain)
 	w.all.Inherit(w.now, &pb.InheritRequest{Withdrawals: []*pb.SavedWithdrawal{{Plan: "a", Version: "v1"}}}, 1)
 	w.run(35 * time.Second)
-	knownbug.Shows(t, len(w.all.owner("a").Belongings().Withdrawals) == 0, "an estimate from before the import has ended it")
+	w.apply(guarded)
+	if w.run(35 * time.Second); len(w.all.owner("a").Belongings().Withdrawals) == 0 {
+		t.Error("an estimate from before the import has ended it")
+	}
+	w.all.Estimates(w.now, gain)
+	if w.run(35 * time.Second); len(w.all.owner("a").Belongings().Withdrawals) != 0 {
+		t.Error("a later estimate has not ended it")
+	}
 }
 
 func TestAnImportedGuardrailJoinsAWithdrawalForHarm(t *testing.T) {

@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/control/policy"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -51,6 +53,7 @@ func (a *All) Inherit(now mono.Time, from *pb.InheritRequest, own uint64) *pb.Po
 	for s, costs := range byOwner(a, from.Costs, (*pb.PlanCost).GetName) {
 		s.InheritCosts(costs, own)
 	}
+	a.Estimates(now, acquittingNone(a.estimates))
 	for _, held := range append([]*pb.Belongings{{Withdrawals: from.Withdrawals}}, from.Belongings...) {
 		for s, part := range policy.Divide(held, a.owner) {
 			s.Merge(now, part)
@@ -60,4 +63,16 @@ func (a *All) Inherit(now mono.Time, from *pb.InheritRequest, own uint64) *pb.Po
 		})
 	}
 	return a.save()
+}
+
+// acquittingNone returns a copy of estimates that ends no withdrawal. Those that an import brings may be newer than their records.
+func acquittingNone(e *pb.Estimates) *pb.Estimates {
+	e = proto.CloneOf(e)
+	for _, one := range e.GetEstimates() {
+		one.Unproven, one.HelpsAnyway = true, false
+	}
+	for _, v := range e.GetGuardrails() {
+		v.Kept = false
+	}
+	return e
 }

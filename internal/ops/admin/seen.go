@@ -4,6 +4,9 @@ import (
 	"context"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -28,7 +31,7 @@ func (c *Client) begin() start { return start{time.Now(), c.made.Load()} }
 // This machine's time of day plays no part. The leader's time in an answer, less the time that has passed here, is
 // the earliest that the command can have begun. It is too early by the answer's way back, so a change that seems later is asked about again.
 func (c *Client) lastSeen(ctx context.Context, began start) (uint64, error) {
-	controls, err := c.rpc.GetControls(ctx, &ebbv1.GetControlsRequest{})
+	controls, err := c.leadersControls(ctx)
 	if err != nil {
 		return 0, err
 	}
@@ -50,4 +53,17 @@ func (c *Client) lastSeen(ctx context.Context, began start) (uint64, error) {
 		}
 	}
 	return last, err
+}
+
+// leadersControls fails with Unimplemented only if the leader is of 0.4. A follower of 0.4 gives that answer too, and names
+// the leader only in answer to a call that it knows.
+func (c *Client) leadersControls(ctx context.Context) (*ebbv1.Controls, error) {
+	controls, err := c.rpc.GetControls(ctx, &ebbv1.GetControlsRequest{})
+	if status.Code(err) != codes.Unimplemented {
+		return controls, err
+	}
+	if _, err := c.Config(ctx, 0); err != nil && status.Code(err) != codes.NotFound {
+		return nil, err
+	}
+	return c.rpc.GetControls(ctx, &ebbv1.GetControlsRequest{})
 }

@@ -149,6 +149,10 @@ func hasNoUsers(target *pb.Bequest, result *Result) bool {
 	return result.Estimates || !hasRun && (result.NoLedger || len(target.GetConfig()) == 0)
 }
 
+func withdraws(source *pb.Bequest) bool {
+	return len(source.GetWithdrawals()) > 0 || slices.ContainsFunc(source.GetBelongings(), func(b *pb.Belongings) bool { return len(b.GetWithdrawals()) > 0 })
+}
+
 // inherit gives the target what the source's controllers held. Whatever holds work back goes before the configuration that starts it.
 func (i Import) inherit(ctx context.Context, source *pb.Bequest, result *Result) error {
 	to := i.Into.admin
@@ -186,6 +190,9 @@ func (i Import) inherit(ctx context.Context, source *pb.Bequest, result *Result)
 	var userKey []byte
 	if hasNoUsers(target, result) {
 		userKey = source.GetKey()
+	}
+	if err == nil && i.Into.ledger != nil && withdraws(source) { // Its own ledger may come later, or never.
+		err = i.Into.ledger.DoubtGains(ctx)
 	}
 	if result.Withdrawals = len(source.GetWithdrawals()); err == nil {
 		err = to.Inherit(ctx, &pb.InheritRequest{Withdrawals: source.GetWithdrawals(), Costs: source.GetCosts(), Belongings: source.GetBelongings(), UserKey: userKey})

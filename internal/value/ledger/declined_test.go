@@ -3,36 +3,62 @@ package ledger
 import (
 	"crypto/sha256"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/quorum"
 	"github.com/lanternfeed/ebb/internal/value/ledger/block"
 	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
+	"github.com/lanternfeed/ebb/internal/value/token"
 	"github.com/lanternfeed/ebb/internal/value/uplift/upliftest"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
-func TestALedgerThatKeepsItsOwnEstimatesAcquitsNoPlanOnThemAfterAnImport(t *testing.T) {
-	t.Parallel()
-	from, into, source := newCluster(t, 1), newCluster(t, 1), newSource(1)
-	world := upliftest.NewWorld(2)
+// showGain records a trial in which a plan helps.
+func (c *cluster) showGain(seed uint64) {
+	c.t.Helper()
+	world, signer := upliftest.NewWorld(seed), token.NewSigner(testKey)
 	world.Holdout, world.Noise = 0.5, 0.5
 	var entries []*ebbv1.LedgerEntry
 	for range 1000 {
 		r := world.Request(&upliftest.Segment{Name: "helped", Base: 10, Hinted: [3]float64{5}, Uplift: [3]float64{5}}).Record
 		r.Issued = time.Now().Unix()
-		entries = append(entries, ledgerclient.Entry(source.signer.Issue(r.Assignment, ""), "", r.Outcome))
+		entries = append(entries, ledgerclient.Entry(signer.Issue(r.Assignment, ""), "", r.Outcome))
 	}
-	into.send(entries)
-	acquits := func() (some bool) {
-		for _, e := range must(into.client.Estimates(patient(t), false)).Estimates {
-			some = some || e.Low > 0 && !e.Unproven
-		}
-		return some
+	if c.send(entries); !c.acquits() {
+		c.t.Fatal("the trial shows no gain")
 	}
-	if !acquits() {
-		t.Fatal("the trial shows no gain")
+}
+
+// acquits reports whether the ledger's estimates would end a withdrawal.
+func (c *cluster) acquits() bool {
+	return slices.ContainsFunc(must(c.client.Estimates(patient(c.t), false)).Estimates, func(e *ebbv1.Estimate) bool { return e.Low > 0 && !e.Unproven })
+}
+
+func TestALedgerThatIsRebuiltAcquitsNoPlanOnTheRecordsThatItHasLeft(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.showGain(2)
+	survivor := c.leader()
+	c.powerOff(c.all()...)
+	c.start(survivor)
+	eventually(t, "it is rebuilt", func() bool {
+		return quorum.Admin{Group: "ledger", Addrs: c.addrs}.Rebuild(patient(t), c.addrs[survivor]) == nil
+	})
+	if c.acquits() {
+		t.Error("the earlier trial would end a withdrawal")
 	}
+	info := c.hosts[survivor].node.machine.meta.Load()
+	if c.acquits(); c.hosts[survivor].node.machine.meta.Load() != info {
+		t.Error("each estimate writes to the ledger")
+	}
+}
+
+func TestALedgerThatKeepsItsOwnEstimatesAcquitsNoPlanOnThemAfterAnImport(t *testing.T) {
+	t.Parallel()
+	from, into := newCluster(t, 1), newCluster(t, 1)
+	into.showGain(2)
 	saved := must(from.hosts[0].node.machine.savedEstimators())
 	sum := sha256.Sum256(saved)
 	done := must(into.client.RestoreParts(patient(t), func(give func(*ebbv1.ScanPart, *block.Block) error) error {
@@ -41,7 +67,7 @@ func TestALedgerThatKeepsItsOwnEstimatesAcquitsNoPlanOnThemAfterAnImport(t *test
 			give(&ebbv1.ScanPart{Part: &ebbv1.ScanPart_Estimators{Estimators: &ebbv1.EstimatorsPiece{Data: saved}}}, new(block.Block)),
 			give(&ebbv1.ScanPart{Part: &ebbv1.ScanPart_End{End: &ebbv1.ScanEnd{EstimatorsSha256: sum[:], Newest: time.Now().Unix()}}}, new(block.Block)))
 	}))
-	if done.EstimatesRestored || acquits() {
+	if done.EstimatesRestored || into.acquits() {
 		t.Errorf("the import gave %v, or the earlier trial would end a withdrawal", done)
 	}
 }

@@ -72,6 +72,9 @@ func (s service) Estimate(ctx context.Context, request *ebbv1.EstimateRequest) (
 	if _, err := s.group.ConfirmLeader(ctx); err != nil {
 		return nil, s.unavailable(err)
 	}
+	if err := s.doubtAfterFork(ctx); err != nil {
+		return nil, err
+	}
 	if request.Uses != nil && !s.machine.follows(request.Uses) {
 		if err := s.follow(ctx, request.Uses); err != nil {
 			return nil, err

@@ -2,6 +2,7 @@ package ledgerclient
 
 import (
 	"context"
+	"crypto/sha256"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/value/ledger/block"
@@ -38,6 +39,13 @@ func (c *Copier) Pass(ctx context.Context) (*ebbv1.RestoreResponse, error) {
 // RestoreParts is Restore for the parts of a scan that read gives, each with its decoded rows.
 func (c *Client) RestoreParts(ctx context.Context, read func(give func(*ebbv1.ScanPart, *block.Block) error) error) (*ebbv1.RestoreResponse, error) {
 	return c.restore(ctx, RestoreOptions{}, func(visit partVisitor) error { return read(visit) })
+}
+
+// DoubtGains lets only later records end a withdrawal. It restores a backup that holds nothing, which the ledger declines.
+func (c *Client) DoubtGains(ctx context.Context) error {
+	nothing := sha256.Sum256(nil)
+	end := &ebbv1.ScanPart{Part: &ebbv1.ScanPart_End{End: &ebbv1.ScanEnd{EstimatorsSha256: nothing[:]}}}
+	return sendUncrossed(ctx, []*ebbv1.ScanPart{end}, c.restorer(ctx, new(ebbv1.RestoreResponse)))
 }
 
 // Keys makes the ledger honor tokens under the given signing keys too, and returns all of its keys. Both lists start with the newest.
