@@ -1,0 +1,23 @@
+package ledger
+
+import (
+	"context"
+	"crypto/sha256"
+
+	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// doubtAfterFork comes before any estimate. A group that was rebuilt from an old disk has lost the records for which
+// controllers withdrew a plan since. Nothing stored says that an earlier leader has done this, so each process does it once.
+func (s service) doubtAfterFork(ctx context.Context) error {
+	history := s.group.History()
+	if s.doubted.Load() == history || !s.group.Forked() {
+		return nil
+	}
+	nothing := sha256.Sum256(nil)
+	_, err := s.restoreEnd(ctx, &ebbv1.ScanEnd{EstimatorsSha256: nothing[:]})
+	if err == nil {
+		s.doubted.Store(history)
+	}
+	return err
+}
