@@ -34,7 +34,7 @@ One simulated pair of `value-drift` met both checks: 0.011 (at most 0.05) and 10
 - At first only records that count as evidence opened a cohort. Where a missing outcome is unknown, notices do not count, so no harm was ever proven. An existing test caught it.
 - At first any window could prove harm, so a plan that had recovered stayed one unlucky interval from withdrawal. Windows now stop at the last change.
 
-**Left.** A plan still returns on a 95% interval, so a slightly harmful one may return by luck and be withdrawn again. Prices use outcomes as they arrive, so late ones make a new version look less good for a while.
+**Left.** A plan returned on a 95% interval, and [now needs more](bugs/bug-withdrawn-plan-returns-by-luck.md). Prices use outcomes as they arrive, so late ones make a new version look less good for a while.
 
 **Cost.** `BenchmarkObserve` took 426, 455 and 483 ns a record, against 367, 369 and 459 in 0.3, run alternately on a busy machine. The ledger's intake was not measured again.
 The first two trials in the table ran before windows stopped at the last change, which can only remove withdrawals.

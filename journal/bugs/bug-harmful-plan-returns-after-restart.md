@@ -10,4 +10,5 @@
 
 **Test:** `TestSegmentsKeepTheirPlacesThroughAFailover` and `TestOnlyEvidenceOfAGainEndsAWithdrawal` in internal/control/policy.
 
-**Still open:** a segment that never had a place, and is not listed, is judged only with the others like it.
+**Still open:** a segment that never had a place, and is not listed, is judged only with the others like it. `TestHarmInASegmentWithNoTermsOfItsOwnIsSeen` is expected to fail.
+Records name their own segment, so each could have a cell. That was not built: callers choose those names, and one that passes user ids would fill [the cells that all services share](bug-other-services-erase-evidence-of-harm.md).

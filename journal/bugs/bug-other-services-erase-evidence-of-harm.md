@@ -11,3 +11,6 @@
 **Test:** `TestOtherServicesSegmentsEraseNoEvidence`.
 
 **Left:** the bound. The stated limits allow 66,000 cells, which would take gigabytes, and tens of seconds for each set of estimates. It waits for [smaller cells](bug-guardrails-overrun-ledgers-memory.md). `TestEveryCellWithinTheLimitsKeepsItsEvidence` is expected to fail.
+
+**Refusing such a configuration** was considered, and not built. A file lists segments for all services together, and does not say which of them a service uses, nor which others it will see.
+A rule on plans times listed segments would refuse 41 plans with 128 listed segments, which works while each service uses a few. It would accept 48 plans with none listed, which is the test's case.

@@ -16,6 +16,8 @@ The controller does not act on harm until it rests on 2,000 enhanced replies or 
 **What failed.** Leaving early harm out of the estimates themselves also hid the signs of lopsided outcomes, so the controller makes that choice.
 
 **Left.** Outcomes rarer than 1 in 2,000 are still clipped. A quiet segment can still be withdrawn before its first rare gains come.
+A plan that loses 0.5 and gains 10,000 on 1 reply in 5,000 reads as harmful for good (`TestAGainThatIsRarerThanOneIn2000IsNotReadAsHarm`, expected to fail).
+Moving the bound to 1 in 20,000 was tried. That plan then read as harmful at 7 to 22 looks of 100, and not 71 to 99. But where such outcomes have nothing to do with the plan, a harm that had been caught in 3 s was missed for over 10 minutes, in 6 runs of 6. Served harm is the worse error, so the bound stays.
 
 **Test.** `rare_test.go` in `internal/value/uplift`, and `TestHarmOnAFewSecondsOfFewRepliesWithdrawsNothing` in `internal/control/policy`.
 

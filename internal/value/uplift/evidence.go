@@ -97,9 +97,12 @@ func (e *evidence) noise() matrix {
 // uneven reports whether one arm is clearly short of requests that count.
 func (e *evidence) uneven() bool { return math.Abs(e.Tilt) > runningUnevenSigmas*math.Sqrt(e.Weight) }
 
+// gainSigmas is more than a 95% interval's, since a withdrawn plan is looked at every second, in windows that were chosen for looking like a change.
+const gainSigmas = 3
+
 // helps reports whether the records alone, with no prior, show a gain. usual is as for [belief.update].
 func (e *evidence) helps(usual float64) bool {
-	return e.readable() && e.Effect[1] > z95*math.Sqrt(max(e.variance(), usual)*e.Weight)
+	return e.readable() && e.Effect[1] > gainSigmas*math.Sqrt(max(e.variance(), usual)*e.Weight)
 }
 
 // proven is the squared effect less what luck could give, over the variance of a record. It is 0 if there are hints.
