@@ -88,14 +88,12 @@ func (b *Brain) limitedTo(p *plan) float64 {
 		return most
 	}
 	size := b.market.MeanSize(slices.Index(b.plans, p))
-	for i, stage := range p.Stages {
-		var costMs float64
-		for j, other := range p.Stages {
-			if other.Pool == stage.Pool {
-				costMs += p.attemptMs(j, size)
-			}
+	for _, on := range b.pools {
+		costMs := b.mostIn(on, p, func(stage int) float64 { return p.attemptMs(stage, size) })
+		if costMs == 0 {
+			continue
 		}
-		cores := limit*b.spareFor(stage) - p.use.overdraft[i]/payBackIn.Seconds()
+		cores := limit*on.evenSpare() - p.use.overdraft[on.Name]/payBackIn.Seconds()
 		if p.Mode == pb.PlanMode_PLAN_MODE_LIVE {
 			cores /= 1 + exploreAllowance // Exploration comes on top.
 		}
@@ -123,34 +121,35 @@ func (b *Brain) learnSkews(whole []float64) {
 	}
 }
 
-// spareFor is the spare cores of the pools that can run a stage, as if all were as short as their fullest zone or shard.
-// A toll admits the same share of requests everywhere.
-func (b *Brain) spareFor(stage config.Stage) (cores float64) {
-	for _, on := range b.pools {
-		if on.Name == stage.Pool || on.Name == stage.Or {
-			cores += on.cores * on.spare(&on.resource) * (1 - on.queued) / max(on.skew/evenSkew, 1)
+// evenSpare is the pool's spare cores, as if all were as short as its fullest zone or shard. A toll admits the same share of requests everywhere.
+func (p *pool) evenSpare() float64 {
+	return p.cores * p.spare(&p.resource) * (1 - p.queued) / max(p.skew/evenSkew, 1)
+}
+
+// mostIn adds up the stages of a plan that may run in a pool. Dispatchers know of no limit, so all of a stage's work may go
+// to either of its pools, unless only the other has room.
+func (b *Brain) mostIn(on *pool, p *plan, of func(stage int) float64) (sum float64) {
+	for j, s := range p.Stages {
+		names := func(other *pool) bool { return other.Name == s.Pool || other.Name == s.Or }
+		if names(on) && (on.evenSpare() > 0 || !slices.ContainsFunc(b.pools, func(other *pool) bool { return names(other) && other.evenSpare() > 0 })) {
+			sum += of(j)
 		}
 	}
-	return cores
+	return sum
 }
 
 // chargeLimit sets a step's CPU time of each stage against the plan's limit. Time that is left unused is not saved up.
 func (b *Brain) chargeLimit(p *plan, elapsed time.Duration, seconds [config.MaxStages]float64) {
 	limit, u := orWhole(b.limits.Plans, spelling.Key(p.Name)), &p.use
-	if limit != u.limit || limit == 1 {
-		u.limit, u.limitedFor, u.overdraft = limit, 0, [config.MaxStages]float64{}
+	if limit != u.limit || limit == 1 || u.overdraft == nil {
+		u.limit, u.limitedFor, u.overdraft = limit, 0, map[string]float64{}
 		return
 	}
 	if u.limitedFor += elapsed; u.limitedFor <= reportCovers { // Reports still tell of work from before the limit.
 		return
 	}
-	for i, stage := range p.Stages {
-		for j, other := range p.Stages {
-			if other.Pool == stage.Pool {
-				u.overdraft[i] += seconds[j]
-			}
-		}
-		cores := limit * b.spareFor(stage)
-		u.overdraft[i] = min(max(u.overdraft[i]-cores*elapsed.Seconds(), 0), cores*longestUseMemory.Seconds())
+	for _, on := range b.pools {
+		used, cores := b.mostIn(on, p, func(stage int) float64 { return seconds[stage] }), limit*on.evenSpare()
+		u.overdraft[on.Name] = min(max(u.overdraft[on.Name]+used-cores*elapsed.Seconds(), 0), cores*longestUseMemory.Seconds())
 	}
 }

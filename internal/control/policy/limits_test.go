@@ -3,6 +3,7 @@ package policy
 import (
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -27,6 +28,27 @@ plans: {wide: {uses: {redis: 1ms}, mode: live}, big: {uses: {spot: 10ms}, mode: 
 		}
 	}
 	w.within("the requests a second that could pay the toll", turn, allowed/2, allowed*1.2)
+}
+
+func TestAPlansLimitHoldsInEachPoolThatAStageMayRunIn(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		stages    string
+		web, spot int
+		mostCores float64
+	}{
+		{"{name: score, pool: web, or: spot, cost: 10ms}", 10, 50, 0.1 * 10 * worldSpare},
+		{"{name: score, pool: spot, or: web, cost: 10ms}", 10, 50, 0.1 * 10 * worldSpare},
+		{"{name: score, pool: web, or: spot, cost: 10ms}", 10, 0, 0.1 * 10 * worldSpare},
+		{"{name: fetch, pool: spot, cost: 10ms}, {name: score, pool: web, or: spot, cost: 10ms}", 100, 8, 0.1 * 8},
+	} {
+		w := newWorld(t, noLevers+"plans: {big: {mode: live, stages: ["+c.stages+"]}}")
+		w.setGates(slices.DeleteFunc([]Gate{{"web", "", c.web, 0}, {"spot", "", c.spot, 0}}, func(g Gate) bool { return g.Cores == 0 })...)
+		w.brain.SetLimits(w.now, Limits{Plans: map[string]float64{"big": 0.1}})
+		w.run(15 * second)
+		ms := w.run(15 * second)
+		w.within(fmt.Sprintf("with %+v, the work over what the smaller pool may take", c), (ms["web"]+ms["spot"])/1e3/c.mostCores, 0.8, 1.1)
+	}
 }
 
 func TestAPlansLimitHoldsInEachBurst(t *testing.T) {

@@ -16,8 +16,8 @@ type use struct {
 	// seconds is the CPU time of each stage, and lost that of all the work that did not finish.
 	seconds [config.MaxStages]float64
 	lost    float64
-	// overdraft is the CPU seconds past the operator's limit in each stage's pool. That limit has stood for limitedFor.
-	overdraft  [config.MaxStages]float64
+	// overdraft is the CPU seconds past the operator's limit in each pool. That limit has stood for limitedFor.
+	overdraft  map[string]float64
 	limit      float64
 	limitedFor time.Duration
 }
