@@ -83,7 +83,7 @@ func (p *pair) readReplies(rows raw.Rows[raw.Request], arm raw.Arm) (*replies, e
 	err := rows.Each(func(row *raw.Request) {
 		i := p.position(row.ID)
 		if i < 0 || p.arrivals[i].at != row.Scheduled || rs.rows[i].seen || row.Latency < 0 {
-			foreign.note("request %d at %v", row.ID, row.Scheduled)
+			foreign.note("request %d at %v, which took %v", row.ID, row.Scheduled, row.Latency)
 			return
 		}
 		r := reply{seen: true, answered: row.Latency <= timeout, took: never, plan: row.Plan, sentLate: row.SendLag > lagLimit, pickedLate: row.PickupLag > lagLimit}

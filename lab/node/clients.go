@@ -36,6 +36,8 @@ type clients struct {
 	inFlight sync.WaitGroup
 	outcomes *outcomes
 	giveUp   func()
+	// started is closed once the run's start is known.
+	started chan struct{}
 	// doomed is set if an event kills this process.
 	doomed bool
 	// hostsByAddr is nil unless rows must list the hosts that baseline used.
@@ -46,7 +48,7 @@ type clients struct {
 func (n *node) runClients(strategies Strategies) error {
 	recording, giveUp := context.WithCancel(context.Background())
 	defer giveUp()
-	p := &clients{node: n, byID: map[int]*client{}, outcomes: newOutcomes(recording, n), giveUp: giveUp}
+	p := &clients{node: n, byID: map[int]*client{}, outcomes: newOutcomes(recording, n), giveUp: giveUp, started: make(chan struct{})}
 	p.doomed = n.fleet.Timeline(nil).Kill(n.Clients[0], 0) != nil
 	if len(n.fleet.Scenario.FleetFields) > 0 {
 		p.hostsByAddr = map[string]int{}
@@ -73,7 +75,7 @@ func (n *node) runClients(strategies Strategies) error {
 		return err
 	}
 	collectAfter(max(hostGarbage/2, clientsGarbage*min(len(p.active), usualClients)/usualClients))
-	p.takeOrders(asked, listener)
+	p.takeOrders(asked, listener, p.serve)
 	p.inFlight.Wait()
 	p.outcomes.finish()
 	return nil
@@ -81,6 +83,9 @@ func (n *node) runClients(strategies Strategies) error {
 
 func (p *clients) apply(was, now *Condition) {
 	p.followTrace(&p.trace, was, now)
+	if was.Start == 0 && now.Start != 0 {
+		close(p.started)
+	}
 	if now.GiveUp {
 		p.giveUp()
 	}
@@ -125,7 +130,7 @@ func (p *clients) serveHTTP() error {
 }
 
 // takeOrders returns after the generator's last order, or soon after asked ends.
-func (p *clients) takeOrders(asked context.Context, listener net.Listener) {
+func (p *clients) takeOrders(asked context.Context, listener net.Listener, serve func(load.Order)) {
 	context.AfterFunc(asked, func() { _ = listener.Close() })
 	p.report(Report{Ready: true})
 	conn, err := listener.Accept()
@@ -133,7 +138,12 @@ func (p *clients) takeOrders(asked context.Context, listener net.Listener) {
 		return
 	}
 	context.AfterFunc(asked, func() { _ = conn.SetReadDeadline(time.Now().Add(lastOrders)) })
-	_ = load.Receive(conn, func(o load.Order) { p.inFlight.Go(func() { p.serve(o) }) })
+	select {
+	case <-p.started: // A process that was kept waiting may find orders before it has heard what their times count from.
+	case <-asked.Done():
+		return
+	}
+	_ = load.Receive(conn, func(o load.Order) { p.inFlight.Go(func() { serve(o) }) })
 }
 
 // standIn is the client that takes the requests of one that is away. It is of the same zone if any is.
