@@ -143,5 +143,5 @@ The means are within 10% of the best, but the runs vary by more. At the end of t
 
 ## Limits
 
-A backend that also serves baseline is still counted in slots, since the gate does not know the sizes of baseline's calls. A backend that has never had calls overlap is taken to have a worker for each slot.
+A backend that also serves baseline is still counted in slots, since the gate does not know the sizes of baseline's calls (`TestABatchingBackendThatServesBaselineIsCountedInWorkers`, expected to fail). A backend that has never had calls overlap is taken to have a worker for each slot.
 A new proxy needs one or two seconds of load to learn, so `real-models` is back from a mass reclaim in 3.7 s, against 1.4 s to its old, lower level.

@@ -68,6 +68,7 @@ Ten of the twelve kept schedules hold. `random-9400249` [times out as before](ti
 **`random-14050071` fails again**, with 7 slow requests of 585 in the run's last tenth of a second, against 5 just before this change. None of them had a plan, and no extra work had run for 8 s.
 The simulator draws baseline's network delays from each node's one stream, so they differ between a pair's halves. **That was a wrong guess.** With `bench/patches/draws-by-call.patch`, the schedule passes when pairs are added one by one, but nine pairs still break it, by 6 of 585. The patch was not shipped.
 In that last tenth of a second, which follows the healing of a cut of all clients, the median request is 1.7 to 2.5 ms slower than in the control, against 0 in the seconds before. So the clients' own messages at the heal are the next suspect.
+One pair and three now hold, and nine have 9 of 585. `TestKeptSchedulesHoldAsACutHealsAtTheirEnd` is expected to fail. `random-13000056` holds with nine.
 
 ## What failed
 

@@ -42,9 +42,10 @@ The looser one would not remove the limit, since gate 1 fails by itself for some
 
 ## What the tests hold
 
-`TestOnlyADyingZonesWindowsThatContainItsCrashBreak` replays `zone-loss`, `full-size-day` at 300 hosts and the 25 kept schedules. Every window must hold that does not contain the crash, and so must all of the other zones'.
-We first excused only the dying zone's own windows. Six schedules then failed, by 1.01 to 1.21% over nine pairs, each in one second of the whole fleet that contains the crash. The same lost requests count there, so those seconds are excused too. The fleet's windows of 5 s are not.
-`TestADyingZoneKeepsItsLastWindows` is expected to fail.
+`TestADyingZoneKeepsItsLastWindows` is expected to fail. It replays the 25 kept schedules with at least three pairs, and `zone-loss` and `full-size-day` at 300 hosts with one. One that has any window over 1% is skipped, and does not pass: 23 of the 27 are.
+It fails outright unless every such window contains the crash, is the dying zone's or one second of the whole fleet, and has at most 1.5% over its limit. The worst has 1.4%. Every other promise must hold.
+An earlier test passed while it excused those windows, with no bound and from one pair. It had first excused only the dying zone's own. Six schedules then failed, by 1.01 to 1.21% over nine pairs, each in one second of the whole fleet that contains the crash.
+The replays now take about 20 minutes of CPU, against 12. Their pairs run side by side.
 
 ## The standard procedure
 

@@ -26,3 +26,7 @@ So one microsecond on another machine does about as much as Ebb. No lasting exce
 | Closing sooner | Nothing shows an overload before its queue does, and the messages sent until then are already in that queue. |
 
 Neither was built. Any design that sends a reserved host a message has this limit. The gate is unchanged, so the schedule still fails.
+
+## The test
+
+`TestKeptSchedulesTimeOutNoMoreOnAShardThatBaselineOverloads` is expected to fail. It fails outright if any failure is no timeout, or if there are over 3% more after up to 24 pairs. One pair has 5.3% more, three have 3.1%, six 0.5% and nine 1.1%.

@@ -28,4 +28,6 @@ Seed 3 is worse than it was, so five more were run once each, with no change aft
 
 A trace of the third version showed clients with one or two orders, all made during a queue, whose distance was said to be up to 73 ms. That is why it must be steady. Counting every silence as a pause broke three seeds of four.
 
+With hosts of 8 cores, seed 2 has 2.98% over the limit, and holds once the store has gates. `TestCrowdedRelaysKeepsEveryWindowAsItsUndeclaredStoreFills` runs that size, and is expected to fail.
+
 **Cost:** A new distant client spaces out its plans for its first few seconds.

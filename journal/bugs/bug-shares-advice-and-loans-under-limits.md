@@ -18,6 +18,8 @@ They now count the others too, which gave 28 to 31/s. A service that shared noth
 
 **Test:** `TestAShareHoldsInEachZoneAndShardHoweverUnevenTheTraffic`.
 
+**Left:** Only prices know of shares. When a small pool is busy by chance, its dispatcher refuses the service that is inside its share too. `TestAServiceInsideItsShareOfASmallFullPoolIsNotRefused` is expected to fail.
+
 ## Twelve small services were advised 12 cores, or none
 
 Each service was advised whole cores as if alone, and those were added. Now their demand curves are added, and one advice is drawn from the sum.
