@@ -52,13 +52,13 @@ func (r *replicas) Dial(h *Host) {
 }
 
 func (g *replica) Tell(_ uint64, m *pb.FromGate) {
-	g.after(ms, func() { g.FromGate(g.replicas.now, g.host, m) })
+	g.after(ms, func() { g.FromGate(g.now, g.host, m) })
 }
 func (g *replica) Pause(sched.Key) {}
 func (g *replica) Abort(sched.Key) {}
 
 func (g *replica) Run(k sched.Key, j *pb.Job) {
-	g.after(time.Duration(j.CostNs), func() { g.Done(g.replicas.now, k, []byte("reply"), true) })
+	g.after(time.Duration(j.CostNs), func() { g.Done(g.now, k, []byte("reply"), true) })
 }
 
 // refusedBeside is the share of its orders that are refused a service, which wants 30 of the 100 a second that a pool can serve.
@@ -82,8 +82,8 @@ func refusedBeside(othersPerSecond float64) float64 {
 			do()
 		}
 		for _, m := range fleet[:2] {
-			r.gates[m.ID].Scheduler.Grant(r.now, lease.Grant{Expires: r.now.Add(4 * time.Second), Share: 1})
-			r.gates[m.ID].Scheduler.Advance(r.now)
+			r.gates[m.ID].Grant(r.now, lease.Grant{Expires: r.now.Add(4 * time.Second), Share: 1})
+			r.gates[m.ID].Advance(r.now)
 		}
 		if r.Advance(r.now); at > time.Second {
 			offer(owner, 30)
