@@ -31,7 +31,7 @@ const DefaultHorizon = 7 * 24 * time.Hour
 
 // Config describes one node.
 type Config struct {
-	// Quorum places the node in its group. Open sets StateMachine, Tune, WrittenOnce and Expendable, and Group if it is empty.
+	// Quorum places the node in its group. Open sets StateMachine, Tune, WrittenOnce, Unchanged and Expendable, and Group if it is empty.
 	Quorum quorum.Config
 	// Horizon defaults to DefaultHorizon.
 	Horizon time.Duration
@@ -57,6 +57,7 @@ type Node struct {
 	reporting *semaphore.Weighted // Reports that are being made.
 	scans     atomic.Int64        // In progress.
 	taught    atomic.Uint64       // How many batches have come with a key.
+	doubted   atomic.Uint64       // The history in which this process has doubted the gains; see doubtAfterFork.
 	resuming  sync.RWMutex        // Keeps live rows out while a backup's estimators take the place of young ones.
 	versions  versions
 	upkeep    upkeep
@@ -77,7 +78,7 @@ func Open(cfg Config) (*Node, error) {
 	m, q := newMachine(cfg.layout), &cfg.Quorum
 	q.Group, q.Logger, q.FS = cmp.Or(q.Group, "ledger"), cmp.Or(q.Logger, slog.Default()), cmp.Or(q.FS, vfs.Default)
 	q.StateMachine, q.Tune = m, func(o *pebble.Options) { tune(o, cfg.measureDisk().blocksPerFile()) }
-	q.WrittenOnce, q.Expendable = tableJournal.holds, expendable()
+	q.WrittenOnce, q.Unchanged, q.Expendable = tableJournal.holds, unchangedBlocks, expendable()
 
 	peers, err := ledgerclient.New(ledgerclient.Config{Addrs: []string{q.Addr}, Transport: q.Transport})
 	if err != nil {

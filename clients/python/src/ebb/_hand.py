@@ -19,7 +19,9 @@ class Hand:
         self._threads: list[int] = []
         self._maker = in_hand.get(None) if loop else None
         self.awaited = loop is None  # by the plan
+        self.asked = False  # whether a plan has asked how the task ended, which it may do without ever waiting
         self.shielded = self.has_callback = self.joined_by_baseline = self.began_in_time = False
+        self.blocked_baselines: set[int] = set()  # their threads, each waiting on a future or event that this has made
         self.open_steps = 0
         self.other_waits = 0  # how often the task has waited for what is neither a step nor a task of a plan
         self._makers_other_waits = self._maker.other_waits if self._maker else 0
@@ -63,7 +65,7 @@ class Hand:
     def may_be_shared(self) -> bool:
         """Reports whether the present work's result can leave the plan, so that baseline may come to wait for it."""
         leaves = any(hand.shielded or hand._answers_by_another_way() for hand in self._with_makers())
-        return leaves or self.baseline_waits() or self._is_borrowed()
+        return leaves or bool(self.blocked_baselines) or self.baseline_waits() or self._is_borrowed()
 
     def may_be_a_batcher(self) -> bool:
         """Reports whether baseline may get the present work's results unseen. It awaits a shielded task."""
@@ -76,6 +78,12 @@ class Hand:
     def is_background(self) -> bool:
         """Reports whether the plan has only started the present work, as it may a batcher, and never waited for it."""
         return any(hand.began_in_time and not hand.awaited for hand in self._with_makers())
+
+    def reaches_the_plan(self) -> bool:
+        """Reports whether the plan may use the present work's result, and so needs whatever that work has needed."""
+        return all(
+            hand.awaited or hand.shielded or hand.asked or not hand.began_in_time for hand in self._with_makers()
+        )
 
 
 in_hand: ContextVar[Hand] = ContextVar("ebb_in_hand")
