@@ -94,6 +94,14 @@ go run ./lab/ledgerload --rate 0 --batch 2000 --for 20s
 The sidecars cost no more. The ledger's median peak is 13% lower, and its best run 24%. That load also issues the tokens, which are now encrypted and longer.
 The warm-up of 0.5 lost 181 s to the host, and reached only 161,000 records a second.
 
+The sidecars were timed again after their last fixes, with 8d8512fb and ea741ff7 in turn, on three cores of such a VM whose other cores were busy. The front costs 13 to 18 µs more for a call at the median, and the proxy no more.
+
+| What, in µs | 0.4 | 0.5 |
+|---|---|---|
+| What the front adds over HTTP/1 | 125; 125; 121 | 134; 138; 138 |
+| The same, over gRPC | 120; 109; 120 | 126; 139; 138 |
+| What the proxy adds | 93; 75; 78 | 77; 81; 94 |
+
 ## Python, Java and the agent
 
 8d8512fb and 2269fce6 ran in turn, three times each, on four cores of a 32-core AMD EPYC VM whose other cores were busy. Each entry gives all three runs, in µs. `record.py` and `steps.py` were copied into 8d8512fb.

@@ -53,9 +53,11 @@ A caller that connects during the drain, as it may until its load balancer has s
 
 ## What the proxy cannot do
 
-These too are by reasoning.
+These too are by reasoning, unless a trial is given.
 
 - **[End a call that the backend never ends](bugs/bug-stop-leaves-hung-call-running.md).** It can only hang up, which frees no blocked worker. To free the slot would give extra work one of baseline's workers, and to confirm the stop would be untrue.
 - **Save the calls in hand when it is killed.** Their connections end in it, as a front's do.
-- **Tell a caller that has left from one that has closed only its sending half.** Both send one FIN, and only bytes written to the caller show which it was. Before the backend has accepted there are none to write.
-  So behind [a full listen queue](bugs/bug-proxy-queues-for-full-backend.md) it must reset both or run both, and to run an abandoned call is worse.
+- **Tell a caller that has left from one that has closed only its sending half.** Both send one FIN, and only bytes written to the caller show which it was. Before the backend has accepted, the only ones to write are the seven that begin every HTTP/1 answer, `HTTP/1.`.
+  Those were tried on plain sockets, one every 150 ms. A direct caller that had left reset the connection at the first. But each TCP relay that passes half-closes on hid it for two more: it took 3, 5 and 7 bytes behind one, two and three relays, and behind four it never showed.
+  Nothing tells how many relays there are, or how far away, so silence does not prove that a caller has stayed. That was not built into the proxy.
+  So behind [a full listen queue](bugs/bug-proxy-queues-for-full-backend.md) it must reset both or risk running both, and to run an abandoned call is worse.

@@ -33,7 +33,21 @@ A second check looked for files whose tests open no socket. These had only tests
 | A gap in the lease made [a broken](bugs/bug-lease-gap-makes-broken-replica-ready.md) or [a hung](bugs/bug-lease-gap-makes-hung-replica-ready.md) replica ready | `TestABackendThatFailsItsWarmUpsIsNotReadyOnceNoneCanRun`, which bars warm-ups by the local switch |
 | [A resume undid SIGTERM](bugs/bug-proxy-resume-undoes-sigterm.md) | `TestAProxyThatIsLeavingIsNotResumed` |
 
-These still have tests of their logic alone:
+## The last seven
 
-- Their symptoms take a minute, or thousands of calls: [a long outage](bugs/bug-long-outage-makes-hung-replica-ready.md), [many plans](bugs/bug-many-plans-blind-the-proxy.md), [one stall](bugs/bug-one-stall-ends-extra-work-for-long.md) and [idle streams](bugs/bug-idle-streams-end-extra-work.md).
-- Others: [a long token](bugs/bug-long-token-takes-head-past-nginx.md), [a GOAWAY split from its answer by TLS](bugs/bug-tls-record-splits-goaway-from-answer.md) and [a stop beside a hung call](bugs/bug-stop-leaves-hung-call-running.md).
+These had tests of their logic alone. Each new one was seen to fail with its fix cut out.
+
+| Bug | Test | What it runs |
+|---|---|---|
+| [A long outage](bugs/bug-long-outage-makes-hung-replica-ready.md), both fixes | `TestALongOutageLeavesNoHungReplicaReady` | A server that is paused for a minute, and two proxies, as processes |
+| [A stop beside a hung call](bugs/bug-stop-leaves-hung-call-running.md) | `TestAStopWaitsForACallThatTheProxyHasTakenForHung` | A server, a proxy and `ebb stop --wait`, as processes |
+| [A long token](bugs/bug-long-token-takes-head-past-nginx.md) | `TestLongNamesTakeNoHeadPastNginxsLimit` | A server, a proxy and a front, as processes |
+| [A GOAWAY split from its answer](bugs/bug-tls-record-splits-goaway-from-answer.md) | `TestUnderTLSAGoAwayIsInTheRecordThatEndsTheAnswer` | A front, and a caller that reads a TLS record at a time |
+| [One stall](bugs/bug-one-stall-ends-extra-work-for-long.md) | `TestExtraWorkIsSoonBackAfterOneStallOfTheBackend` | A proxy before an HTTP server |
+| [Idle streams](bugs/bug-idle-streams-end-extra-work.md) | `TestIdleStreamsKeepNoCallBehindExtraWorkInABackendWithRoom` | The same |
+| [Many plans](bugs/bug-many-plans-blind-the-proxy.md) | `TestAServerWithOneWorkerThatManyPlansShareIsNotCountedByItsSlots` | A gate with slots, as the proxy has, whose jobs come by a socket. Its server queues calls, and does not batch them. |
+
+Two first drafts were wrong:
+
+- The last one sent each burst at once, so its calls ran in another order than they were sent. The gate then showed 3 to 8 workers where there was one, with a single plan too. So a server that does not take its calls in order may not be learned.
+- The stop's test failed 3 of 20 runs, all during one stall of the machine. The proxy's lease had ended, and the stop rightly said that it had not heard from it. The test now asks again then.

@@ -22,6 +22,8 @@ With no extra work, 400 calls were then made after rests of 4.985 to 5.010 s:
 So a call fails in a window of about 1.5 ms, which the proxy did not widen, and the case's rests fall on both sides of it. Its callers rest together, so several would fail at once.
 That fits the failed run, but the failure did not come again, so it is still not proved. Any delay, a queue in the backend included, moves such a caller's next call.
 
+Another 24 runs, eight at a time on three busy cores, lost none of 3,072 calls. Of their 2,880 rests, 1,029 were over 4.5 s, and none was between 4.998 and 5.001 s.
+
 ## HTTP/2
 
 `bench/cases/held-http2-call-idles-out` showed it with hypercorn and httpx: 1 of 5 calls failed in each of two runs. hypercorn closes with no GOAWAY, so the caller could not know that its call had not run.
@@ -34,3 +36,9 @@ That leaves callers that do not repeat a refused stream, such as Node. These wer
 | Ping the backend, or send a part of the headers | Go's server counts idleness by open streams, and so does hypercorn. |
 | Send the headers, and hold the body | A server that refuses does so at the headers. |
 | End the hold before any likely timeout | A server that refuses when full would then refuse the call, which is the commoner failure. |
+
+The first row was then tried by hand. A connection made one call, got something every 300 ms for 2.4 s, and made another. hypercorn, Node, nginx and Go's server each had an idle timeout of 1 s.
+Pings, empty `SETTINGS`, `PRIORITY` frames, a block of headers left open by empty continuations, and the `HEADERS` frame a byte at a time each kept **none of the four** open.
+With gaps of 30 ms the second call was answered in all of those runs, except that nginx did not take the open block.
+
+So only a stream keeps such a connection, and a stream is a call. What is left is for the proxy to give the caller's connection a new one to the backend. It would then have to own the stream ids, both compression tables and flow control, [which changed what the ends saw](../baseline-as-bytes.md). That was not built.

@@ -13,3 +13,18 @@
   Judging every reconnect by baseline's p99 rested plans for large bodies that were well within their cutoff.
 - **Tests:** `bench/cases/holds-get-other-posts-refused`, and `TestAPoolThatHoldsHaveGrownNeedsNoMoreWorkers`, `TestAConnectionThatBeginsOffTheRoutesTakesAHoldsPlaceOnceItIsKept`, `TestHoldsCostAPoolThatDoesNotGrowNoConnection`, `TestAHealthCheckTakesNothingFromAHold` and `TestPlansRestWhenTheConnectionsThatHoldsAddAreSlowToSetUp` in `internal/client/front`.
 - **Cost:** A pool that is too small for its holds dials for most requests. A pool of a fixed size that has been disturbed goes on reconnecting until a moment with no hold, such as a quiet period. A caller that pipelines just behind such an answer must send that request again.
+
+## With default settings
+
+`DEFAULTS=1` runs the case with no settings for its endpoint, and `CONTROL=1` with `GET` for the other call. These ran on three busy cores, with 12,000 calls each.
+
+| Version | Settings | Failed | Enhanced, of 6,000 |
+|---|---|---|---|
+| 8d8512fb | Default | **737** | 345 |
+| 8d8512fb | Default, with `GET` | 0 | 4,155 |
+| 0.5 | Default | 0, 0, 0 | 16, 30, 27 |
+| 0.5 | `allow_slower_p99` | 0, 0 | 2,983, 3,454 |
+| 0.5 | The same, with `GET` | 0 | 3,424 |
+
+So with default settings this service gets under a hundredth of the plans that it got. The case wants 20, and the run with 16 could not test.
+`bench/cases/check` leaves it out. It takes 100 s, and a stall of 200 ms would fill the backend with no extra work.

@@ -14,3 +14,10 @@
 To keep the last warm-up call open would show a model that answers late, but a server that dropped the call while it loaded would still look hung.
 
 **Test:** `TestAHungReplicaIsUnreadyAgainAfterALongOutage`. `TestAReplicaWhoseWarmUpHungStaysUnreadyThroughALongOutage` is of the second fix. `TestASharedBackendWhoseWarmUpHungStaysUnreadyThroughALongOutage` shows what is left, and is expected to fail.
+`TestALongOutageLeavesNoHungReplicaReady` in `cmd/ebb` shows both fixes on real processes.
+
+## Why the rest has no cure
+
+Take two backends that pass their health checks and have left every warm-up unanswered when the lease ends. One dropped those calls while its model loaded, and has loaded since. The other hangs for good.
+Only a call to the model tells them apart. The proxy may make none without a lease, and baseline makes none to a replica that is unready. So it must report the same for both.
+Unready would let an outage of Ebb keep baseline from a healthy replica, and from a whole fleet that restarts meanwhile. Ready is what both would report with no proxy.

@@ -12,6 +12,6 @@ as long. So harm that repeats soon pays in full, and one stall does not. Work wa
 **Rejected on paper.** A plain floor on the debt breaks the bound of one in 200. Charging no call that baseline alone would have queued misses a long call of extra work that blocks the only worker,
 which looks just like a stall. Only repetition tells them apart.
 
-**Test.** `TestOneStallRestsBrieflyAndRepeatedOnesPayInFull` in `internal/host/ration`.
+**Test.** `TestOneStallRestsBrieflyAndRepeatedOnesPayInFull` in `internal/host/ration`, and `TestExtraWorkIsSoonBackAfterOneStallOfTheBackend` in `internal/host/proxy`.
 
 **Cost.** Harm that repeats gets a few more spells before the full ration applies: four, at 150 waits each. Stalls that come close together rest extra work for 400 calls, then 1,600, then 6,400.

@@ -6,5 +6,5 @@
 - **Fix:** Such bytes wait a second, and then go ahead. If the backend declines after that, it may run them, so the connection goes on as a tunnel and its caller gets every answer.
   A line like one of Ebb's headers still passes only after a grant, and after a refusal it ends the connection.
 - **Rejected:** `Connection: close` on the upgrade, so that a backend which declines reads no more. Servers that compare that header with `Upgrade` would refuse every WebSocket. Taking Ebb's lines out would change a tunnel's bytes.
-- **Tests:** `TestARequestAheadOfAnUpgradesAnswerReachesABackendThatWaitsForIt`, `TestARequestThatWentAheadOfASlowRefusalIsAnsweredAndForgesNothing` and `TestNoPatienceLetsOneOfEbbsHeadersAheadOfAnUpgradesAnswer` in `internal/client/front`.
+- **Tests:** `TestARequestAheadOfAnUpgradesAnswerWaitsASecondByDefault`, `TestARequestAheadOfAnUpgradesAnswerReachesABackendThatWaitsForIt`, `TestARequestThatWentAheadOfASlowRefusalIsAnsweredAndForgesNothing` and `TestNoPatienceLetsOneOfEbbsHeadersAheadOfAnUpgradesAnswer` in `internal/client/front`.
 - **Cost:** That second. A backend that waits for a request with an `Ebb-` header in it still waits for ever, since those never reach a backend.

@@ -8,7 +8,7 @@
 
 **Fix:** A call that is written off still counts as running for a stop.
 
-**Test:** `TestAHungCallCountsAgainstAStopUntilItEnds` in internal/host/proxy.
+**Test:** `TestAHungCallCountsAgainstAStopUntilItEnds` in internal/host/proxy, and `TestAStopWaitsForACallThatTheProxyHasTakenForHung` in cmd/ebb.
 
 **Undone:** hanging up on an answer that was still arriving after `--timeout`. A tester showed (`kept-alive-hung-calls-take-workers`) that a server can write while its worker is blocked, so baseline lost every worker again.
 

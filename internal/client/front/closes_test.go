@@ -242,5 +242,5 @@ func TestAHoldTakesNoRequestAcrossAnUnstatedTimeoutUnderASecond(t *testing.T) {
 	if len(got) > 0 && time.Since(began) > time.Second-idleSlack {
 		t.Skip("the machine stalled until the front left the connection anyway")
 	}
-	knownbug.Shows(t, len(got) == 0, "the front takes no timeout to be under a second")
+	knownbug.Shows(t, len(got) == 0, "the front has yet to see a close, and so takes no timeout to be under a second")
 }
