@@ -94,7 +94,7 @@ func (zs *Zones) seats(now mono.Time, home, z *zone, r *ebbv1.GateRecord) (seate
 	} else {
 		seated = home == z
 	}
-	if !seated && r.GetOpportunistic() {
+	if !seated {
 		delete(z.gates, r.GetId()) // It is not lost, so no place is kept for it.
 	}
 	return seated

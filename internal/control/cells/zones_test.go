@@ -125,6 +125,19 @@ func TestAZoneBorrowsOnlyThePoolThatItLacksAndOnlyWhileItDoes(t *testing.T) {
 	r.expect(t, "c", "replica", "c")
 }
 
+func TestAZoneGivesBackReservedGatesOnceItHasItsOwn(t *testing.T) {
+	for _, own := range []int{1, 200} {
+		r := newRegion("a")
+		r.addClients("b", 100)
+		r.run(10 * time.Second)
+		r.expect(t, "b", "serving", "a")
+		r.addIn("b", "serving", own)
+		r.run(FormEvery)
+		r.expect(t, "b", "serving", "b")
+		r.expect(t, "a", "serving", "a")
+	}
+}
+
 func TestNoGateAndNoClientIsLeftOutByItsZone(t *testing.T) {
 	r := newRegion("a")
 	r.addIn("only gates", "replica", 40)
