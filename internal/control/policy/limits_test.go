@@ -112,3 +112,16 @@ func TestALimitOnAStoreIsAShareOfWhatFullWindowsWouldServe(t *testing.T) {
 		})
 	}
 }
+
+// This test is expected to fail: journal/bugs/bug-local-limit-is-only-an-average.md.
+func TestALimitOnALocalPoolHoldsInTheBusiestFrontEnd(t *testing.T) {
+	t.Parallel()
+	const frontEnds, limit = 6, 0.2
+	w := newWorld(t, "pools: {here: {kind: local}}\nplans: {big: {uses: {here: 5ms}, mode: live}}")
+	w.rate, w.clients = 160, w.clients[:1] // The others have a core each too, and no requests.
+	w.setGates(Gate{"here", "", frontEnds, 0})
+	w.brain.SetLimit(w.now, limit)
+	w.run(15 * second)
+	used := w.run(10 * second)["here"] / 1e3 / worldSpare
+	knownbug.Shows(t, used > 2*limit, fmt.Sprintf("the plan takes %.0f%% of its spare time", 100*used))
+}

@@ -10,6 +10,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/base/knownbug"
 	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/control/advice"
+	"github.com/lanternfeed/ebb/internal/client/choose"
 	"github.com/lanternfeed/ebb/internal/control/cells"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -226,5 +227,26 @@ func TestAZonesLimitHoldsOnGatesThatStateNoZone(t *testing.T) {
 	}
 	if demand := w.all.Needs()[0].Demand; len(demand) == 0 || slices.ContainsFunc(demand, func(d cells.Want) bool { return d.Place != cells.Place{} }) {
 		t.Errorf("replicas are wanted at %v, where there are no cells", demand)
+	}
+}
+
+func TestAPlansLimitHoldsOnTheShardsThatItFansOutTo(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, `
+pools: {model: {kind: opportunistic, sharded: true}}
+plans:
+  a: {service: a, stages: [{name: model, pool: model, cost: 20ms, fan_out: all}], mode: live}`, "a")
+	n := w.tenants[0]
+	n.rate, n.zone, n.prepare = 400, "z", func(in *choose.Input) { in.Shards = []string{"0", "1"} }
+	for shard := range 12 {
+		at := gatesIn("z", "z")
+		at.Shard = fmt.Sprint(shard)
+		w.reach = append(w.reach, at)
+	}
+	w.scope(limitOf("a", "", 0.2))
+	w.run(20 * time.Second)
+	w.run(10 * time.Second)
+	if used := n.attempts * cost.Seconds() / 2; used < 0.1 || used > 0.27 {
+		t.Errorf("under a limit of 20%%, the plan uses %.2f of each of its two shards", used)
 	}
 }
