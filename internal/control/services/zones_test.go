@@ -9,8 +9,8 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/base/knownbug"
 	"github.com/lanternfeed/ebb/internal/base/slowtest"
-	"github.com/lanternfeed/ebb/internal/control/advice"
 	"github.com/lanternfeed/ebb/internal/client/choose"
+	"github.com/lanternfeed/ebb/internal/control/advice"
 	"github.com/lanternfeed/ebb/internal/control/cells"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
