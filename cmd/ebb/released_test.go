@@ -274,3 +274,20 @@ func TestGroupsOfEverySizeThatEarlierVersionsMadeOpenWhole(t *testing.T) {
 		}
 	}
 }
+
+// Each node is asked as early as it can answer, with its log still to be applied.
+func TestALedgerOf03KeepsItsFormatUnasked(t *testing.T) {
+	slowtest.Sweep(t)
+	t.Parallel()
+	archive := must(zip.OpenReader("testdata/groups/0.3.zip"))
+	defer archive.Close()
+	r := released{t, must(fs.Sub(archive, "1-to-1"))}
+	dir := r.unpack("node0")
+	for range 3 {
+		s := r.start(dir)
+		if must(r.ledger(s.Addr()).Estimates(t.Context(), false)).SharesControls {
+			t.Fatal("it has changed its format")
+		}
+		must(0, s.Close())
+	}
+}

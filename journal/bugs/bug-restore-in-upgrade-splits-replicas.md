@@ -8,6 +8,6 @@
 
 **Fix:** The doubt is saved under a key of its own in the journal's table, which 0.4 passes over and any checkpoint deletes.
 
-**Elsewhere:** a seeded log with every kind of command now gives the same results and the same counts of rows, entries and blocks as 0.4 does, after each step. It found no other difference.
+**Elsewhere:** a seeded log with every kind of command now gives the same results and the same counts of rows, entries and blocks as 0.4 does, after each step. It found no other difference. By reading, the controllers and the roster apply every entry with the code of 0.4. The ledger differs only in its estimates, in how many keys it keeps, and in shedding tallies, which a member may lack.
 
 **Tests:** `TestEveryCommandFillsTheSameBlocksAsInVersion04` and `TestDoubtedGainsStayDoubtedThroughARestart`.
