@@ -107,9 +107,9 @@ func TestALargeTallyIsWrittenAndReadInPieces(t *testing.T) {
 // A splice of two damaged databases takes some pieces from each.
 func TestThePiecesOfTwoNodesCheckpointsCanBeMixed(t *testing.T) {
 	slowtest.Sweep(t)
-	g, other := newGuarded(t, 33), newGuarded(t, 33)
+	g, other := newGuarded(t, 2), newGuarded(t, 2)
 	for _, node := range []*guarded{g, other} {
-		node.round(0, 128)
+		node.round(0, 2100)
 		node.checkpoint()
 	}
 	var theirs bool
@@ -119,7 +119,7 @@ func TestThePiecesOfTwoNodesCheckpointsCanBeMixed(t *testing.T) {
 		}
 		return nil
 	}))
-	if loaded, err := loadStore(g.db, g.layout); err != nil || loaded.estimators.namedCells() != 33*128 {
+	if loaded, err := loadStore(g.db, g.layout); err != nil || loaded.estimators.namedCells() != 2*2100 {
 		t.Errorf("it does not load whole: %v", err)
 	}
 }
