@@ -11,6 +11,11 @@ A model went through the limits that earlier entries had left. "By reading" mean
 | Wrong clocks and a prune by age | [Two causes are fixed](bugs/bug-age-prune-deletes-hours-too-many.md). If every clock is ahead, a prune can still delete a day too many, since that looks like a day with no traffic. |
 | A leader that starts behind the last prune | [Fixed](bugs/bug-slow-clock-after-prune-refuses-outcomes.md), but for tokens from before it first hears the ledger. By reading, waiting for the ledger would let its outage stop all extra work. Those outcomes are refused, and never acknowledged. |
 | A bind mount passes for an empty disk | [Reproduced, and fixed on Linux](bugs/bug-bind-mount-passes-for-empty-disk.md). |
+| A restored block with many names passes the limit on a proposal | [Reproduced and fixed](bugs/bug-block-with-many-names-is-not-restored.md). |
+| A backup counts more outcomes than assignments | [Only its wording was wrong](bugs/bug-backup-counts-more-outcomes-than-assignments.md). |
+| In a group of five, a leader that is wrongly blamed deletes its data | By reading, gone: [only a node's own reads condemn it](bugs/bug-bad-disk-condemns-sound-members.md). |
+| A spent quota is not taken for a full disk | By reading, the one place that looks for `ENOSPC` takes `EDQUOT` too. |
+| Very many names and segments take over 700 MiB | [Reproduced, and open](bugs/bug-guardrails-overrun-ledgers-memory.md). |
 
 ## Value
 

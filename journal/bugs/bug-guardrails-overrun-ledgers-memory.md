@@ -36,6 +36,8 @@
 
 So smaller pieces alone gain nothing. The last row still breaks the promise, and was still rising as the hour's tally filled. It was not kept (`bench/patches/smaller-checkpoints.patch`): a node that went back to 0.4 would lose all of its estimates, and a fixed limit makes a node that needs more spend up to half its CPU on collecting. The pieces were kept for [another reason](bug-splice-mixes-pieces-of-estimates.md).
 
+With the same nine outcomes and no guardrail at all, a node took 875 MiB in 12 minutes, in one run on crowded cores. So bounding the estimators cannot be enough. The likely rest is the tallies: a round holds an hour's sums for every cell and name at once.
+
 **Left:** such a node takes about 1 GiB, which is half of the 2 GB that sizing asks for, and more than the 700 MiB that the manual states for any load. No run was longer than 12 minutes, and none had late outcomes, which make a cell larger. A backup loads the estimators a second time.
 So many cells seal a block every second or so, and every eighth brings a checkpoint. That rule must be the same on nodes of 0.4.
 

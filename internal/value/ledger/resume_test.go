@@ -58,3 +58,24 @@ func TestANewLedgersOwnEarlyBackupReplacesNoEstimates(t *testing.T) {
 		t.Errorf("it took the lost ledger's estimates: %v, and then its own: %v", took, thenOwn)
 	}
 }
+
+func TestALedgerMadeAnewKnowsABackupOf04ByItsAddress(t *testing.T) {
+	t.Parallel()
+	lost, anew, source := newCluster(t, 1), newCluster(t, 1), newSource(1)
+	lost.send(source.entries(20, time.Now().Add(-time.Hour))) // It leads once this returns.
+	for minute := range 30 {
+		must(lost.hosts[0].node.group.Propose(patient(t), new(block.Block).AppendTo(commandAppend.with(uint64(time.Duration(1+minute)*time.Minute), nil))))
+	}
+	lost.send(source.entries(200, time.Now().Add(-time.Hour)))
+	anew.send(source.entries(2, time.Now()))
+	takesFrom := func(addr string) bool {
+		return anew.restore(edited(lost.backup(), func(part *ebbv1.ScanPart) {
+			if head := part.GetHead(); head != nil {
+				head.FoundedAs, head.Self = 0, addr
+			}
+		})).EstimatesRestored
+	}
+	if others, own := takesFrom(lost.addrs[0]), takesFrom(anew.addrs[0]); others || !own {
+		t.Errorf("it took those of another address: %v, and of its own: %v", others, own)
+	}
+}

@@ -127,12 +127,12 @@ func (c *Client) restore(ctx context.Context, o RestoreOptions, read func(partVi
 	send := c.restorer(ctx, total)
 	var estimates []*ebbv1.ScanPart
 	var newest, newestWritten, doomedBefore int64
-	var madeBy uint64
+	var head *ebbv1.LedgerInfo
 	now := time.Now().Unix()
 	return total, read(func(part *ebbv1.ScanPart, rows *block.Block) error {
 		switch p := part.Part.(type) {
 		case *ebbv1.ScanPart_Head:
-			doomedBefore, madeBy = p.Head.GetDoomedBefore(), cmp.Or(p.Head.GetFoundedAs(), p.Head.GetGroup())
+			doomedBefore, head = p.Head.GetDoomedBefore(), p.Head
 		case *ebbv1.ScanPart_Tally:
 			return send(part)
 		case *ebbv1.ScanPart_Estimators:
@@ -141,7 +141,10 @@ func (c *Client) restore(ctx context.Context, o RestoreOptions, read func(partVi
 			if p.End.Newest == 0 || p.End.Newest > now { // The file is of 48a21cb, or was made under a wrong clock.
 				p.End.Newest = cmp.Or(newestWritten, newest) // A file that is older than all its records has a wrong time.
 			}
-			p.End.MadeBy = madeBy
+			var err error
+			if p.End.MadeBy, err = c.madeBy(ctx, head); err != nil {
+				return err
+			}
 			return sendUncrossed(ctx, append(estimates, part), send)
 		}
 		newest = max(newest, newestUpTo(rows, now))
@@ -152,6 +155,18 @@ func (c *Client) restore(ctx context.Context, o RestoreOptions, read func(partVi
 		}
 		return sendRows(rows, send)
 	})
+}
+
+// madeBy returns the name in the id of the ledger that made a backup. Versions before 0.5 did not write that, so theirs
+// count as this ledger's if one of its members has the address that they were read from.
+func (c *Client) madeBy(ctx context.Context, head *ebbv1.LedgerInfo) (uint64, error) {
+	if head.GetFoundedAs() == 0 && head.GetSelf() != "" {
+		own, err := onStep(ctx, c, ebbv1.LedgerClient.Describe, &ebbv1.DescribeLedgerRequest{})
+		if err != nil || slices.Contains(own.GetVoters(), head.GetSelf()) {
+			return own.GetFoundedAs(), err
+		}
+	}
+	return cmp.Or(head.GetFoundedAs(), head.GetGroup()), nil
 }
 
 // restorer returns a function that restores one part, and adds the result to total.
