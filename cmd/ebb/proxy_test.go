@@ -10,7 +10,9 @@ import (
 	"net/http/httptest"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -126,6 +128,76 @@ func TestAStopWaitsForAProxysWarmUpCall(t *testing.T) {
 	if answer(); stop.wait() != 0 {
 		t.Errorf("after the call: %s", stop.stderr.String())
 	}
+}
+
+func TestAStopWaitsForACallThatTheProxyHasTakenForHung(t *testing.T) {
+	slowtest.Sweep(t)
+	t.Parallel()
+	answered, answer := context.WithCancel(t.Context())
+	defer answer()
+	backend := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { <-answered.Done() }))
+	t.Cleanup(backend.Close)
+	pilot := startPilot(t, writeFile(t, "ebb.yaml", modelConfig), transport.Config{})
+	proxy := spawnEbb(t, "proxy", "--pool", "model", "--backend", backend.URL, "--slots", "1", "--timeout", "1s", "--relay", pilot.Relay, "--http", freeAddr())
+	startService(t, transport.Config{}, callOverHTTP, pilot.Relay)
+	eventually(t, "a hung call", func() bool { return strings.Contains(proxy.stderr.String(), "a hung call keeps its slot") })
+	var stop *process
+	eventually(t, "a stop to name the proxy", func() bool {
+		// On a machine that stalls until the proxy's lease has ended, a stop rightly says that it has not heard from it.
+		if stop == nil || strings.Contains(stop.stdout.String(), "Confirmed at 0 of 1 gates") {
+			stop = spawnEbb(t, "stop", "--wait", "--server", pilot.Server, "--timeout", patience.String())
+		}
+		if said := stop.stdout.String(); strings.Contains(said, "Confirmed at every gate") {
+			t.Fatalf("with a call in the backend: %s", said)
+		}
+		return strings.Contains(stop.stderr.String(), "A call has yet to end")
+	})
+	if answer(); stop.wait() != 0 {
+		t.Errorf("after the call: %s", stop.stderr.String())
+	}
+}
+
+func TestALongOutageLeavesNoHungReplicaReady(t *testing.T) {
+	slowtest.Sweep(t)
+	t.Parallel()
+	server := spawnEbb(t, "server", "--json", "--bootstrap", "--config", writeFile(t, "ebb.yaml", modelConfig), "--data", t.TempDir(),
+		"--listen", freeAddr(), "--relay-listen", freeAddr(), "--http", freeAddr())
+	var pilot serverAddrs
+	server.firstJSON(&pilot)
+	defer signalAll(syscall.SIGCONT, server)
+	startHung := func(more ...string) (ready func() bool) {
+		backend := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { <-t.Context().Done() }))
+		t.Cleanup(backend.Close)
+		var addrs proxyAddrs
+		// A proxy that has had no lease for its first 3 s is excused from its warm-up, so such a start does not count.
+		eventually(t, "a prompt start", func() bool {
+			began := time.Now()
+			proxy := spawnEbb(t, append([]string{"proxy", "--json", "--pool", "model", "--backend", backend.URL, "--slots", "2", "--warmup", "/warm",
+				"--timeout", "300ms", "--relay", pilot.Relay, "--http", freeAddr()}, more...)...)
+			proxy.firstJSON(&addrs)
+			eventually(t, "a warm-up to hang", func() bool { return strings.Contains(proxy.stderr.String(), "had no answer") })
+			if time.Since(began) < 3*time.Second {
+				return true
+			}
+			proxy.end(syscall.SIGKILL)
+			return false
+		})
+		return func() bool {
+			code, _ := fetch(http.DefaultClient, http.MethodGet, addrs.HTTP+"/readyz", nil)
+			return code == http.StatusOK
+		}
+	}
+	aloneIsReady, sharedIsReady := startHung(), startHung("--baseline", "127.0.0.1:0")
+	signalAll(syscall.SIGSTOP, server)
+	time.Sleep(time.Minute) // That is how long a failed warm-up stands.
+	eventually(t, "a shared backend to be given baseline again", sharedIsReady)
+	for range 20 {
+		if time.Sleep(100 * time.Millisecond); aloneIsReady() {
+			t.Fatal("a hung replica with no baseline is ready")
+		}
+	}
+	signalAll(syscall.SIGCONT, server)
+	eventually(t, "the shared backend to be found hung", func() bool { return !sharedIsReady() })
 }
 
 func TestProxyInFrontOfGRPCUnderTLS(t *testing.T) {
