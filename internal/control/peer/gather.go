@@ -5,6 +5,8 @@ import "time"
 const (
 	// maxHold is just over the usual time between renewals, which take held records along.
 	maxHold = 600 * time.Millisecond
+	// batchHold is for a call that is part of a sender's batch. The rest of that comes at once, and no more until it is answered.
+	batchHold = 2 * time.Millisecond
 	// A call is held for at most one part in holdShare of the time that it has.
 	holdShare = 10
 	// fullBatch records share a write well enough. So that many callers never wait for a timer.

@@ -160,3 +160,24 @@ func TestASingleCallerIsNotHeldForLongAfterAnOverlap(t *testing.T) {
 		}
 	})
 }
+
+func TestASendersBatchWaitsForNoRenewal(t *testing.T) {
+	for _, size := range []int{3, fullBatch + 1, 1000} {
+		synctest.Test(t, func(t *testing.T) {
+			r := playRelay(t.Context())
+			for range 10 {
+				var calls sync.WaitGroup
+				began := time.Now()
+				for range size {
+					calls.Go(func() { _ = r.outbox.record(ReturnForeign(t.Context()), &ebbv1.LedgerEntry{}) })
+				}
+				if calls.Wait(); time.Since(began) > 2*ledgerTakes {
+					t.Fatalf("a batch of %d took %v", size, time.Since(began))
+				}
+			}
+			if writes := r.writes.Load(); writes > int64(10*(size/fullBatch+2)) {
+				t.Errorf("ten batches of %d took %d writes", size, writes)
+			}
+		})
+	}
+}

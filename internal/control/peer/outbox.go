@@ -65,6 +65,7 @@ type returnForeignKey struct{}
 
 // ReturnForeign returns a context with which Record ends with token.ErrForeign or ledgerclient.ErrUpgrading as soon as the ledger says so.
 // It is for a caller that passes each answer on to a sender that tries again itself.
+// That sender has gathered its outcomes already, so they wait only for one another.
 func ReturnForeign(ctx context.Context) context.Context {
 	return context.WithValue(ctx, returnForeignKey{}, true)
 }

@@ -87,6 +87,9 @@ func (p parcel) send() {
 // holdLocked returns what must leave now that c has come.
 func (o *outbox) holdLocked(c *call, deadline time.Time) parcel {
 	hold := o.gather.hold(c.made, deadline, len(o.pending)-1)
+	if c.returnForeign {
+		hold = min(hold, batchHold)
+	}
 	if o.held = append(o.held, c); hold <= 0 || len(o.held) >= fullBatch {
 		return o.releaseLocked(c.made)
 	}
