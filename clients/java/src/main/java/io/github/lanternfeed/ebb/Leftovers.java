@@ -8,10 +8,8 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -27,14 +25,14 @@ final class Leftovers {
   private final Predicate<List<Outcome>> sendWhole;
   /** The files that were there when this client began, and the earliest of their values. */
   private final Set<Path> earlierFiles = new HashSet<>();
-  private final Map<String, Outcome> earliest = new ConcurrentHashMap<>();
+  private final Earliest earliest = new Earliest();
   private final CountDownLatch known = new CountDownLatch(1);
   private final CountDownLatch tried = new CountDownLatch(1);
   private final Semaphore lookNow = new Semaphore(0);
   private volatile boolean closed;
   private volatile CountDownLatch hurried = new CountDownLatch(1);
-  /** When a batch last came back. */
-  private volatile long moved;
+  /** When a batch was last read, or came back. */
+  private volatile long moved = System.nanoTime();
 
   Leftovers(SpoolFolder folder, Predicate<List<Outcome>> sendWhole) {
     this.folder = folder;
@@ -43,14 +41,15 @@ final class Leftovers {
 
   /** Keeps an outcome from overtaking an earlier process's value for it. */
   Outcome firstValue(Outcome outcome) {
-    Outcome other = earliest.getOrDefault(outcome.key(), outcome);
-    return other.micros() <= outcome.micros() ? other : outcome;
+    return earliest.of(outcome);
   }
 
-  void awaitKnown(long nanos) throws InterruptedException {
-    if (!known.await(nanos, TimeUnit.NANOSECONDS)) {
-      known.countDown(); // Nobody waits twice for a disk that hangs.
+  /** Waits until earlier processes' values are known, unless no batch is read for stall nanoseconds. */
+  void awaitKnown(long stall) throws InterruptedException {
+    for (long wait = stall; wait > 0 && !known.await(wait, TimeUnit.NANOSECONDS); ) {
+      wait = moved + stall - System.nanoTime();
     }
+    known.countDown(); // Nobody waits twice for a disk that hangs.
   }
 
   /** Lifts the pace, and waits for the first try of all files, unless no batch comes back for stall nanoseconds. */
@@ -95,9 +94,12 @@ final class Leftovers {
       earlierFiles.add(path);
       try (SpoolFile file = earliest.size() < Outcomes.MOST_WAITING ? SpoolFile.open(path) : null) {
         if (file != null) {
-          parse(file.lines()).forEach(outcome -> earliest.put(outcome.key(), firstValue(outcome)));
+          for (List<SpoolFile.Line> batch = file.nextBatch(); !batch.isEmpty(); batch = file.nextBatch()) {
+            parse(batch).forEach(earliest::note);
+            moved = System.nanoTime();
+          }
         }
-      } catch (IOException ignored) {
+      } catch (IOException | OutOfMemoryError ignored) {
         // Sending it reports that.
       }
     }
@@ -128,7 +130,7 @@ final class Leftovers {
         left |= file != null && file.claim() && !send(file);
       } catch (NoSuchFileException ignored) {
         // Another process has sent it.
-      } catch (IOException error) {
+      } catch (IOException | OutOfMemoryError error) {
         Background.LOG.log(Level.ERROR, "ebb: cannot send the outcomes in {0}: {1}", path, error);
       }
     }
@@ -139,10 +141,8 @@ final class Leftovers {
   }
 
   private boolean send(SpoolFile file) throws IOException, InterruptedException {
-    List<SpoolFile.Line> lines = file.lines();
     boolean whole = true;
-    for (int at = 0; at < lines.size(); at += Outcomes.BATCH) {
-      List<SpoolFile.Line> batch = lines.subList(at, Math.min(at + Outcomes.BATCH, lines.size()));
+    for (List<SpoolFile.Line> batch = file.nextBatch(); !batch.isEmpty(); batch = file.nextBatch()) {
       whole &= !closed && sendBatch(file, batch);
       moved = System.nanoTime();
       hurried.await(MILLIS_A_BATCH * batch.size() / Outcomes.BATCH, TimeUnit.MILLISECONDS);

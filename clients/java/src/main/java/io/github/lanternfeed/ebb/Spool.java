@@ -175,17 +175,12 @@ final class Spool {
   }
 
   private void replaceFile() throws IOException {
-    StringBuilder text = new StringBuilder();
     lines = 0;
-    for (Outcome outcome : waiting) {
-      text.append(outcome.line());
-      lines++;
-    }
-    SpoolFile fresh = lines == 0 ? null : maker.newFile();
+    SpoolFile fresh = waiting.isEmpty() ? null : maker.newFile();
     SpoolFile unwanted = fresh;
     try {
       if (fresh != null) {
-        fresh.append(text);
+        lines = fresh.appendAll(waiting);
         wholeIn = fresh.path();
       }
       unwanted = file;

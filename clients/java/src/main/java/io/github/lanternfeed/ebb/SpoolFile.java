@@ -19,10 +19,14 @@ import java.util.Set;
 /** An open spool file. A process locks a file while it writes or sends it, so any other file is left over. */
 final class SpoolFile implements Closeable {
   /** A line of the file, and where it begins. */
-  record Line(int at, String text) {}
+  record Line(long at, String text) {}
+
+  /** So much is read or written at a time, since a file may not fit in the heap. No outcome's line is as long. */
+  private static final int BLOCK = 1 << 16;
 
   private final Path path;
   private FileChannel channel;
+  private long readTo;
 
   private SpoolFile(Path path) {
     this.path = path;
@@ -82,18 +86,32 @@ final class SpoolFile implements Closeable {
     }
   }
 
-  /** Returns the whole lines that are not struck out. A kill may have cut the last. */
-  List<Line> lines() throws IOException {
-    String text = new String(Channels.newInputStream(channel).readAllBytes(), StandardCharsets.ISO_8859_1);
+  /** Returns the next whole lines that are not struck out, or none at the end. A kill may have cut the last. */
+  List<Line> nextBatch() throws IOException {
     List<Line> lines = new ArrayList<>();
-    int at = 0;
-    for (String line : text.substring(0, text.lastIndexOf('\n') + 1).split("\n")) {
-      if (!line.isBlank()) {
-        lines.add(new Line(at, line));
+    while (lines.size() < Outcomes.BATCH) {
+      String block = blockAt(readTo);
+      int end = block.indexOf('\n');
+      if (end < 0 && block.length() < BLOCK) {
+        break;
+      } else if (end < 0) { // It is damage.
+        lines.add(new Line(readTo, block));
+        readTo += BLOCK;
       }
-      at += line.length() + 1;
+      for (int at = 0; end >= 0 && lines.size() < Outcomes.BATCH; at = end + 1, end = block.indexOf('\n', at)) {
+        String line = block.substring(at, end);
+        if (!line.isBlank()) {
+          lines.add(new Line(readTo, line));
+        }
+        readTo += line.length() + 1;
+      }
     }
     return lines;
+  }
+
+  private String blockAt(long at) throws IOException {
+    byte[] block = Channels.newInputStream(channel.position(at)).readNBytes(BLOCK);
+    return new String(block, StandardCharsets.ISO_8859_1);
   }
 
   /** Puts spaces over lines that have been answered, so that the next process goes on where this one ends. */
@@ -105,6 +123,21 @@ final class SpoolFile implements Closeable {
       channel.position(line.at());
       append(" ".repeat(line.text().length()));
     }
+  }
+
+  /** Returns how many it has written. */
+  int appendAll(Iterable<Outcome> outcomes) throws IOException {
+    StringBuilder text = new StringBuilder();
+    int count = 0;
+    for (Outcome outcome : outcomes) {
+      count++;
+      if (text.append(outcome.line()).length() >= BLOCK) {
+        append(text);
+        text.setLength(0);
+      }
+    }
+    append(text);
+    return count;
   }
 
   void append(CharSequence lines) throws IOException {

@@ -10,6 +10,7 @@ import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.AbstractList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -22,6 +23,7 @@ import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -109,6 +111,42 @@ final class OutcomesTest {
     check(new SpoolFolder(folder, true).files(), List.of());
   }
 
+  /** Spools as many outcomes as may wait, and sends them as the next process would. */
+  static final class Backlog {
+    public static void main(String[] args) throws Exception {
+      SpoolFolder folder = new SpoolFolder(Path.of(args[0]), true);
+      Spool spool = new Spool(folder::newFile, new AbstractList<Outcome>() {
+        @Override
+        public Outcome get(int at) {
+          return Outcome.of("t".repeat(400) + at, "", 1);
+        }
+
+        @Override
+        public int size() {
+          return Outcomes.MOST_WAITING;
+        }
+      });
+      spool.release();
+      spool.settle();
+      LongAdder sent = new LongAdder();
+      long giveUp = System.nanoTime() + 6 * PATIENCE.toNanos();
+      while (sent.sum() == 0 && giveUp - System.nanoTime() > 0) { // The file may still be its writer's.
+        Leftovers leftovers = new Leftovers(folder, batch -> {
+          sent.add(batch.size());
+          return true;
+        });
+        Background.thread("leftovers", leftovers::keepLooking).start();
+        leftovers.hurry(giveUp, 6 * PATIENCE.toNanos());
+        leftovers.close();
+      }
+      check(sent.intValue(), Outcomes.MOST_WAITING);
+    }
+  }
+
+  void testAFileLargerThanTheHeapIsWrittenAndSent() throws Exception {
+    check(runJava("-Xmx32m", "-XX:+ExitOnOutOfMemoryError", Backlog.class.getName(), folder.toString()), 0);
+  }
+
   void testAnotherClassLoadersClientDoesNotOpenALiveFile() throws Exception {
     URL[] classes = {SpoolFile.class.getProtectionDomain().getCodeSource().getLocation()};
     try (SpoolFile live = new SpoolFolder(folder, true).newFile();
@@ -158,6 +196,12 @@ final class OutcomesTest {
     Files.writeString(folder.resolve("1-a.outcomes"), "1 " + one("a") + "\n2 " + one("\0") + "\n3 " + one("b") + "\n4");
     start();
     expect(one("a"), one("b"));
+  }
+
+  void testALongStretchOfDamageCostsOnlyItself() throws Exception {
+    Files.writeString(folder.resolve("1-a.outcomes"), "\0".repeat(200_000) + "\n1 " + one("a") + "\n");
+    start();
+    expect(one("a"));
   }
 
   void testANameThatIsTakenInTheTemporaryFolderIsPassedOver() throws Exception {
@@ -221,11 +265,15 @@ final class OutcomesTest {
   }
 
   void testCloseSendsWhatIsRecordedWhileTheJvmExits() throws Exception {
-    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
-    String classes = System.getProperty("java.class.path");
-    ProcessBuilder service = new ProcessBuilder(List.of(java, "-cp", classes, Draining.class.getName(), startLedger()));
-    service.environment().put("EBB_SPOOL", folder.toString());
-    check(service.start().waitFor(), 0);
+    check(runJava(Draining.class.getName(), startLedger()), 0);
     expect(one("drained"));
+  }
+
+  private int runJava(String... arguments) throws IOException, InterruptedException {
+    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    ProcessBuilder service = new ProcessBuilder(java, "-cp", System.getProperty("java.class.path")).inheritIO();
+    service.command().addAll(List.of(arguments));
+    service.environment().put("EBB_SPOOL", folder.toString());
+    return service.start().waitFor();
   }
 }
