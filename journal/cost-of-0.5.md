@@ -68,6 +68,24 @@ So the fixes cost `steady` 0.025 of harvest at the median, and 0.013 to 0.037 in
 
 So `wide-store` is not shown to keep its promise. Both of 0.5's bad windows were at the start, when that commit took many profiles of its goroutines, which has since been undone. That is a guess at the cause.
 
+`mass-reclaim`, likewise, with 8d8512fb and 63306ff8, four pairs each. **All eight runs broke a promise**, those of 0.4 too, though CPUs waited only 2 to 8 s for the host in five of them, and 36 to 66 s in the rest.
+Only the end of each report was kept, so which promise broke is not known. In one run of 0.5 the governor limited `deep` from 24 to 100 s.
+
+The same on another such VM, with 8d8512fb and 9c9f81d8. No request failed, no reply was wrong and no record was lost.
+
+| Run | Version | Latency | Worst window's p99 | Harvest, latency ignored | Seconds that CPUs waited for the host |
+|---|---|---|---|---|---|
+| Warm-up | 0.4 | Inconclusive | 1.245 | 0.156 | 100 |
+| Warm-up | 0.5 | Inconclusive | 1.210 | 0.109 | 79 |
+| 1 | 0.4 | Cannot be judged | 1.472 | 0.439 | 111 |
+| 1 | 0.5 | Inconclusive: 1.18% over the limit, from 37 to 42 s | 1.148 | 0.552 | 12 |
+| 2 | 0.4 | Holds | 1.053 | 0.589 | 0.7 |
+| 2 | 0.5 | **Broken**: 1.56%, from 55 to 60 s | 1.216 | 0.557 | 1.2 |
+| 3 | 0.4 | Holds | 1.029 | 0.572 | 0.6 |
+| 3 | 0.5 | Holds | 1.016 | 0.568 | 0.8 |
+
+So on a quiet host 0.5 broke latency in one pair of two, and 0.4 in neither. That window was not traced. The fixes cost about 0.02 of harvest.
+
 ## Each call, and the ledger's throughput
 
 8d8512fb and 511f6273 ran in turn on a 32-core AMD EPYC VM, once to warm up and then three times each. Its host was busy during the first of the three, for both. Each entry gives all three runs.
