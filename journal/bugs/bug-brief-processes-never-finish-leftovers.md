@@ -6,7 +6,7 @@
 
 **Cause:** `close()` waited 1 s for others' files, at the usual pace. A file was deleted whole or kept whole, so each process began again at its first line.
 
-**Fix:** In both clients, answered lines are overwritten with spaces, so the next process goes on from there, however the last one ended. Files are ordered by the time in their names, since sending now modifies them. `close()` lifts the pace, and waits up to 10 s while batches keep coming back. Python then sent all 30,000 in its first run, and Java in two.
+**Fix:** In both clients, answered lines are overwritten with spaces, so the next process goes on from there, however the last one ended. That modifies a file, which [upset their order](bug-later-value-sent-first-by-file-name.md) at first. `close()` lifts the pace, and waits up to 10 s while batches keep coming back. Python then sent all 30,000 in its first run, and Java in two.
 
 **Rejected:** Sending from the end and truncating, which one token of another cluster would stop. Writing the rest to a new file, which needs room on the disk.
 

@@ -196,6 +196,15 @@ def test_a_saved_backlog_goes_on_where_the_last_process_has_left_it(spool, caplo
     assert not any(spool.iterdir()) and "damaged" not in caplog.text
 
 
+def test_files_go_in_the_order_of_their_last_records_also_once_one_is_partly_sent(spool):
+    for made, count, last_record in (2, 2 * outcomes.BATCH, 3), (1, 1, 4):
+        save(path := spool / f"{made}-d.outcomes", range(count))
+        os.utime(path, (last_record, last_record))
+    answers = iter([True, False, False])
+    _leftovers.Leftovers(_folder.Folder()).send(lambda _: next(answers))
+    assert [Path(path).name for path in _folder.Folder().files()] == ["2-d.outcomes", "1-d.outcomes"]
+
+
 def test_background_threads_import_nothing_so_a_fork_finds_no_module_locked(ledger):
     code = """if True:
         import ebb, sys, threading

@@ -40,7 +40,7 @@ else:
 
 
 # The second and third kinds are those of 0.4, from Python and from Java.
-_SPOOL_FILE = re.compile(r"(\d+)-[0-9a-f]+\.outcomes|[0-9a-f]{16}-\w{8}\.json|\w+_\d+-\d+\.jsonl")
+_SPOOL_FILE = re.compile(r"\d+-[0-9a-f]+\.outcomes|[0-9a-f]{16}-\w{8}\.json|\w+_\d+-\d+\.jsonl")
 # Off Linux, closing any descriptor of a file ends the process's lock on it, so none is opened twice.
 _open: PerProcess[dict[str, "File"]] = PerProcess(dict)
 
@@ -80,8 +80,11 @@ class File:
             data = data[os.write(self._fd, data) :]
 
     def overwrite(self, at: int, data: bytes) -> None:
+        """Keeps the time of the file's last record, by which files are ordered."""
+        before = os.fstat(self._fd)
         os.lseek(self._fd, at, os.SEEK_SET)
         self.append(data)
+        os.utime(self.path, ns=(before.st_atime_ns, before.st_mtime_ns))
 
     def delete(self) -> None:
         with contextlib.suppress(FileNotFoundError):
@@ -132,7 +135,7 @@ class Folder:
         return File(os.path.join(next(self._places(make=True)), name), new=True)
 
     def files(self) -> list[str]:
-        """Lists the files, oldest first. Where anyone may write, it takes only this user's."""
+        """Lists the files by their last records. Where anyone may write, it takes only this user's."""
         found = []
         with contextlib.suppress(FileNotFoundError):
             for place in self._places():
@@ -141,7 +144,7 @@ class Folder:
                     with contextlib.suppress(FileNotFoundError):
                         file = os.lstat(path := os.path.join(place, name[0]))
                         if stat.S_ISREG(file.st_mode) and (file.st_uid == _user() or not public):
-                            found.append((int(name[1] or file.st_mtime_ns // 1000), path))
+                            found.append((file.st_mtime_ns, path))
         return [path for _, path in sorted(found)]
 
 

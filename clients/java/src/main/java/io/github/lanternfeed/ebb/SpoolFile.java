@@ -119,10 +119,12 @@ final class SpoolFile implements Closeable {
     if (!path.toString().endsWith(".outcomes")) { // Version 0.4 may yet read its own files.
       return;
     }
+    long lastRecord = Files.getLastModifiedTime(path).toMillis();
     for (Line line : lines) {
       channel.position(line.at());
       append(" ".repeat(line.text().length()));
     }
+    path.toFile().setLastModified(lastRecord); // Files are ordered by it. The method of Files would end the lock.
   }
 
   /** Returns how many it has written. */

@@ -19,15 +19,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** EBB_SPOOL, or else a folder that is private to the user in the temporary folder. */
 final class SpoolFolder {
   /** The second kind is that of 0.4. */
   private static final Pattern SPOOL_FILE = Pattern.compile("\\d+-[0-9a-f]+\\.outcomes|\\w+_\\d+-\\d+\\.jsonl");
-  private static final Pattern TIMED = Pattern.compile("(\\d{1,18})-[0-9a-f]+\\.outcomes");
   private static final boolean POSIX = FileSystems.getDefault().supportedFileAttributeViews().contains("posix");
 
   private final Path path;
@@ -93,7 +90,7 @@ final class SpoolFolder {
     return Files.getOwner(file, LinkOption.NOFOLLOW_LINKS).equals(self);
   }
 
-  /** Lists the files, oldest first. Where anyone may write, it takes only this user's. */
+  /** Lists the files by their last records. Where anyone may write, it takes only this user's. */
   List<Path> files() throws IOException {
     Map<Path, FileTime> found = new TreeMap<>();
     if (stated && Files.exists(path)) {
@@ -114,7 +111,7 @@ final class SpoolFolder {
       for (Path file : files) {
         try {
           if (Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS) && (!open || isOwn(file))) {
-            found.put(file, timeOf(file));
+            found.put(file, Files.getLastModifiedTime(file));
           }
         } catch (NoSuchFileException ignored) {
           // It has been sent.
@@ -123,12 +120,5 @@ final class SpoolFolder {
     } catch (DirectoryIteratorException error) {
       throw error.getCause();
     }
-  }
-
-  /** Goes by the name if that has a time, since sending a file modifies it. */
-  private static FileTime timeOf(Path file) throws IOException {
-    Matcher name = TIMED.matcher(file.getFileName().toString());
-    return name.matches()
-        ? FileTime.from(Long.parseLong(name.group(1)), TimeUnit.MICROSECONDS) : Files.getLastModifiedTime(file);
   }
 }

@@ -10,6 +10,7 @@ import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.AbstractList;
 import java.util.Collection;
 import java.util.Collections;
@@ -109,6 +110,15 @@ final class OutcomesTest {
     check(batchesSent(batch -> batch == 0 || batch == 2).size(), 5);
     check(batchesSent(batch -> true), List.of(one("1-a.outcomes1000"), one("1-a.outcomes3000"), one("2-a.outcomes0")));
     check(new SpoolFolder(folder, true).files(), List.of());
+  }
+
+  void testFilesGoInTheOrderOfTheirLastRecordsAlsoOnceOneIsPartlySent() throws Exception {
+    save("2-a.outcomes", 2 * Outcomes.BATCH);
+    save("1-a.outcomes", 1);
+    Path brief = Files.setLastModifiedTime(folder.resolve("2-a.outcomes"), FileTime.fromMillis(3000));
+    Path longLived = Files.setLastModifiedTime(folder.resolve("1-a.outcomes"), FileTime.fromMillis(4000));
+    batchesSent(batch -> batch == 0);
+    check(new SpoolFolder(folder, true).files(), List.of(brief, longLived));
   }
 
   /** Spools as many outcomes as may wait, and sends them as the next process would. */
