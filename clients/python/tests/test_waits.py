@@ -7,6 +7,8 @@ import contextvars
 import functools
 import queue
 import socket
+import subprocess
+import sys
 import threading
 import time
 import types
@@ -18,7 +20,7 @@ from conftest import PATIENCE
 from test_client import a_step, a_step_on_a_thread, do, run_under_asyncio, start_thread, unfinished_steps
 
 import ebb
-from ebb import _wire
+from ebb import _carried, _wire
 
 GAVE_UP = 1, "ebb._types.PlanError: ebb: the plan gave up on a task, job or thread, or left it running"
 TIMEOUTS = concurrent.futures.TimeoutError, asyncio.TimeoutError, queue.Empty
@@ -158,6 +160,12 @@ def test_a_plan_may_leave_an_idle_executor_that_has_its_context(agent, client, m
     pools = []
     assert unfinished_steps(agent, client, meanwhile, plan) == (0, "")
     pools[0].shutdown()
+
+
+def test_a_cache_is_not_searched_for_contexts():
+    cached = functools.lru_cache(10)(lambda _: contextvars.Context())
+    cached(1)
+    assert not list(_carried.contexts_in(cached))
 
 
 class LazyProxy:
@@ -374,3 +382,18 @@ def test_a_task_group_of_anyios_takes_its_answers_unless_it_is_cancelled(agent, 
 
     unfinished, error = unfinished_steps(agent, client, meanwhile, lambda: anyio.run(main))
     assert "cancelled one of its tasks" in error if gives_up else (unfinished, error) == (0, "")
+
+
+def test_a_gather_ends_where_asyncio_has_been_given_its_python_classes():
+    """nest_asyncio does that, and `gather` keeps its compiled future."""
+    code = """if True:
+        import asyncio
+        asyncio.Task, asyncio.Future = asyncio.tasks._PyTask, asyncio.futures._PyFuture
+        from ebb import _tasks
+        async def main():
+            _tasks._put_into(gathering := asyncio.gather(asyncio.sleep(0, "done")), set())
+            asyncio.get_running_loop().set_exception_handler(lambda loop, _: loop.stop())
+            assert await gathering == ["done"]
+        asyncio.new_event_loop().run_until_complete(main())
+    """
+    subprocess.run([sys.executable, "-c", code], check=True, timeout=PATIENCE)

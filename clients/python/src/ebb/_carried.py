@@ -1,6 +1,7 @@
 """Finds the contexts that a thread or a job is given, also inside a wrapper. It runs none of the service's code."""
 
 import asyncio
+import functools
 import gc
 import threading
 from collections.abc import Iterator, Sequence
@@ -21,7 +22,7 @@ def contexts_in(*work: object) -> Iterator[Context]:
             yield value
         elif len(found) < _MOST_OBJECTS and id(value) not in seen:
             seen.add(id(value))
-            found += _bound_by(value)
+            found += _bound_by(value)[:_MOST_OBJECTS]
 
 
 def _bound_by(value: Any) -> Sequence[object]:
@@ -30,6 +31,8 @@ def _bound_by(value: Any) -> Sequence[object]:
         return [*(value.__closure__ or ()), value.__defaults__, value.__kwdefaults__]
     if kind is MethodType:
         return [value.__func__, value.__self__, *_attributes(value.__self__)]
+    if kind is functools._lru_cache_wrapper:  # It refers to all that it has cached.
+        return [vars(value).get("__wrapped__")]
     if kind is tuple or kind is dict:
         return gc.get_referents(value) if len(value) <= _LONGEST else ()
     return _attributes(value) if kind is CellType or issubclass(kind, threading.Thread) or callable(value) else ()

@@ -128,19 +128,24 @@ def _give_to_waiters(future: asyncio.Future[Any], answers: set[int]) -> None:
             _put_into(cells["outer"].cell_contents, answers)
 
 
-class _Asked(asyncio.Future[T]):
-    """A future whose `await` always calls `result`, which asyncio's own skips."""
+class _Asked:
+    """Has a future's `await` always call `result`, which asyncio's own skips.
 
-    def __await__(self) -> Generator[Any, None, T]:
+    It has no base, since nest_asyncio makes `asyncio.Future` another class than that of `gather`.
+    """
+
+    __slots__ = ()
+
+    def __await__(self: Any) -> Generator[Any, None, Any]:
         if not self.done():
-            yield from super().__await__()
+            yield from super().__await__()  # type: ignore[misc]
         return self.result()
 
 
 _AsyncioGathering: Any = vars(asyncio.tasks)["_GatheringFuture"]
 
 
-class _Gathering(_Asked[object], _AsyncioGathering):  # type: ignore[misc]
+class _Gathering(_Asked, _AsyncioGathering):  # type: ignore[misc]
     """The future of a `gather`, which holds its tasks' answers until its own result is taken."""
 
     answers: set[int]
@@ -166,7 +171,7 @@ def _note_cancellation(run: Run) -> None:
     run.blame(PlanError("ebb: the plan cancelled one of its tasks, or let it time out"))
 
 
-class _Job(_Asked[T]):
+class _Job(_Asked, asyncio.Future[T]):
     """A loop's future for an executor's job, which holds its answers until this one's result is taken."""
 
     def __init__(self, job: "concurrent.futures.Future[T]", run: Run, loop: asyncio.AbstractEventLoop) -> None:
@@ -189,7 +194,7 @@ class _Job(_Asked[T]):
         return super().cancel(msg)
 
 
-class PlanTask(_Asked[T], asyncio.Task[T]):
+class PlanTask(_Asked, asyncio.Task[T]):
     """Its answers pass to the task that takes its result. In any other case they stay here, which fails the plan.
 
     A done-callback runs whether or not the plan still waits, so it takes nothing. Those of asyncio itself do,
