@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import contextlib
+import contextvars
 import queue
 import threading
 import time
@@ -9,6 +10,7 @@ import time
 import pytest
 from conftest import PATIENCE
 from test_client import a_read_on_a_thread, do
+from test_outcomes import until
 
 import ebb
 from ebb import _wire
@@ -44,10 +46,7 @@ def lead(flight, fill):
 
 
 def until_joined(flight):
-    give_up = time.monotonic() + PATIENCE
-    while not flight._condition._waiters:
-        assert time.monotonic() < give_up
-        time.sleep(0.001)
+    until(lambda: flight._condition._waiters)
 
 
 def refuse(agent):
@@ -131,4 +130,54 @@ def test_a_refused_read_that_no_baseline_waits_for_is_not_made(agent, client, me
     refuse(agent)
     agent.expect(_wire.RETURN)
     agent.result(request, "failed")
+    assert not made
+
+
+@pytest.mark.parametrize(
+    "wait", [concurrent.futures.wait, lambda jobs, timeout: next(concurrent.futures.as_completed(jobs, timeout))]
+)
+def test_a_jobs_read_is_made_for_a_baseline_that_waits_on_several(agent, client, meanwhile, wait):
+    flights = queue.SimpleQueue()
+
+    def fill():
+        flights.put(job := jobs.get(timeout=PATIENCE))
+        until(lambda: any(waiter.event._cond._waiters for waiter in job._waiters))
+        return a_read_on_a_thread()
+
+    def plan():
+        jobs.put(job := pool.submit(contextvars.copy_context().run, fill))
+        job.result()
+
+    def baseline():
+        wait([job := flights.get(timeout=PATIENCE)], PATIENCE)
+        return job.result()
+
+    agent.gives_turns, jobs = False, queue.SimpleQueue()
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        result = meanwhile(do, client, plan, baseline)
+        request = agent.start_plan()
+        refuse(agent)
+        agent.expect(_wire.RETURN)
+        agent.result(request, "failed", patience=PATIENCE)
+        assert result.result().value == "features"
+
+
+def test_a_plans_own_read_is_not_made_for_a_baseline_that_waits_for_its_job(agent, client, meanwhile):
+    flights, filled, made = queue.SimpleQueue(), threading.Event(), []
+
+    def plan():
+        flights.put(job := pool.submit(contextvars.Context().run, filled.wait, PATIENCE))
+        until_joined(job)
+        try:
+            made.append(a_read_on_a_thread())
+        finally:
+            filled.set()
+
+    agent.gives_turns = False
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        meanwhile(do, client, plan, lambda: flights.get(timeout=PATIENCE).result(PATIENCE))
+        request = agent.start_plan()
+        refuse(agent)
+        assert filled.wait(PATIENCE)
+        agent.result(request, "failed")
     assert not made

@@ -5,6 +5,8 @@ The standard library's futures, events and queues all wait on a Condition.
 
 import functools
 import threading
+from collections.abc import Collection
+from concurrent.futures import Future
 from threading import Condition
 from typing import Any
 
@@ -14,16 +16,37 @@ from ._read import baseline_reads
 
 
 class _PlansCondition(Condition):
-    blocked: set[int]
+    blocked: Collection[set[int]]
 
     def wait(self, timeout: float | None = None) -> bool:
         if baseline_reads.get() is None or current.get() is not None:
             return super().wait(timeout)
         try:
-            self.blocked.add(threading.get_ident())
+            for each in self.blocked:
+                each.add(threading.get_ident())
             return super().wait(timeout)
         finally:
-            self.blocked.discard(threading.get_ident())
+            for each in self.blocked:
+                each.discard(threading.get_ident())
+
+
+def _mark(condition: object, blocked: Collection[set[int]]) -> None:
+    if type(condition) in (Condition, _PlansCondition):
+        vars(condition)["blocked"] = blocked
+        condition.__class__ = _PlansCondition
+
+
+def note_job(job: "Future[Any]") -> None:
+    """Only an executor's thread can end a job, so whoever waits for it needs none of the plan's own reads."""
+    if scope := current.get():
+        _mark(getattr(job, "_condition", None), [in_hand.get(scope.hand).blocked_on_jobs])
+
+
+def note_waiter(waiter: Any, jobs: "Collection[Future[Any]]") -> None:
+    """`wait` and `as_completed` block on an event of their own, in place of the futures."""
+    blocked = [each for job in jobs for each in getattr(job._condition, "blocked", ()) if not job.done()]
+    if blocked:
+        _mark(getattr(waiter.event, "_cond", None), blocked)  # gevent's has none.
 
 
 def watch() -> None:
@@ -32,8 +55,7 @@ def watch() -> None:
     @functools.wraps(earlier)
     def init(self: Any, *args: Any, **options: Any) -> None:
         earlier(self, *args, **options)
-        if (scope := current.get()) and type(self) is Condition:
-            vars(self)["blocked"] = in_hand.get(scope.hand).blocked_baselines
-            self.__class__ = _PlansCondition
+        if scope := current.get():
+            _mark(self, [in_hand.get(scope.hand).blocked_baselines])
 
     Condition.__init__ = init  # type: ignore[method-assign]

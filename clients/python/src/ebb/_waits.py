@@ -47,6 +47,7 @@ def _watch_submissions() -> None:
     @functools.wraps(earlier)
     def submit(self: ThreadPoolExecutor, code: Callable[..., Any], /, *args: Any, **options: Any) -> "Future[Any]":
         job = earlier(self, code, *args, **options)
+        _flights.note_job(job)
         if _may_make_steps(code, args, options):
             _need_job(job)
         return job
@@ -78,7 +79,9 @@ def _watch_futures() -> None:
     def waiters(jobs: "Collection[Future[Any]]", return_when: str) -> object:
         for job in jobs:
             _need_job(job)
-        return earlier_waiters(jobs, return_when)
+        waiter = earlier_waiters(jobs, return_when)
+        _flights.note_waiter(waiter, jobs)
+        return waiter
 
     Future.result, Future.cancel = result, cancel  # type: ignore[method-assign]
     base["_create_and_install_waiters"] = waiters
