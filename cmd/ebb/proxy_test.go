@@ -8,6 +8,8 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"regexp"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -106,6 +108,41 @@ func TestAStopHoldsBackAProxysWarmUp(t *testing.T) {
 	eventually(t, "the warm-up", func() bool { return warmed.Err() != nil })
 }
 
+const proxyUnheard = "Confirmed at 0 of 1 gates"
+
+// stopThatNamesACall returns an `ebb stop --wait` that is waiting for a call at the only proxy, whose --http is web.
+// A stop may end before that only as unheard, and only if the proxy's lease may have run out, as on a machine that stalls.
+func stopThatNamesACall(t *testing.T, server, web string) *process {
+	t.Helper()
+	start := func() *process {
+		return spawnEbb(t, "stop", "--wait", "--server", server, "--timeout", patience.String())
+	}
+	leasedUntil, lapsed := leaseEnd(web), false
+	stop := start()
+	eventually(t, "a stop to name the proxy", func() bool {
+		said, renewed := stop.stdout.String(), leaseEnd(web)
+		lapsed, leasedUntil = lapsed || time.Now().After(leasedUntil), renewed
+		if lapsed && strings.Contains(said, proxyUnheard) {
+			stop, lapsed = start(), false
+		} else if strings.Contains(said, "Confirmed") {
+			t.Fatalf("with a call in the backend: %s", said)
+		}
+		return strings.Contains(stop.stderr.String(), "A call has yet to end")
+	})
+	return stop
+}
+
+// leaseEnd returns a time until which a proxy surely has a lease. It is past if there is none.
+func leaseEnd(web string) time.Time {
+	asked := time.Now()
+	_, page := fetch(http.DefaultClient, http.MethodGet, "http://"+web+"/metrics", nil)
+	left := regexp.MustCompile(`(?m)^ebb_gate_lease_left_seconds\S* (\S+)$`).FindStringSubmatch(page)
+	if left == nil {
+		return asked
+	}
+	return asked.Add(time.Duration(must(strconv.ParseFloat(left[1], 64)) * float64(time.Second)))
+}
+
 func TestAStopWaitsForAProxysWarmUpCall(t *testing.T) {
 	slowtest.Sweep(t)
 	t.Parallel()
@@ -116,15 +153,17 @@ func TestAStopWaitsForAProxysWarmUpCall(t *testing.T) {
 	backend := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { begin(); <-answered.Done() }))
 	t.Cleanup(backend.Close)
 	pilot := startPilot(t, writeFile(t, "ebb.yaml", modelConfig), transport.Config{})
-	spawnEbb(t, "proxy", "--pool", "model", "--backend", backend.URL, "--slots", "2", "--warmup", "/warm", "--timeout", "1h", "--relay", pilot.Relay, "--http", freeAddr())
+	web := freeAddr()
+	proxy := spawnEbb(t, "proxy", "--pool", "model", "--backend", backend.URL, "--slots", "2", "--warmup", "/warm", "--timeout", "1h", "--relay", pilot.Relay, "--http", web)
+	defer signalAll(syscall.SIGCONT, proxy)
 	eventually(t, "the warm-up", func() bool { return begun.Err() != nil })
-	stop := spawnEbb(t, "stop", "--wait", "--server", pilot.Server, "--timeout", patience.String())
-	eventually(t, "the stop to name the proxy", func() bool {
-		if said := stop.stdout.String(); strings.Contains(said, "Confirmed") {
-			t.Fatalf("with a call in the backend: %s", said)
-		}
-		return strings.Contains(stop.stderr.String(), "A call has yet to end")
-	})
+	stop := stopThatNamesACall(t, pilot.Server, web)
+	signalAll(syscall.SIGSTOP, proxy)
+	if stop.wait(); !strings.Contains(stop.stdout.String(), proxyUnheard) {
+		t.Fatalf("with a call behind a proxy that is paused: %s%s", stop.stdout.String(), stop.stderr.String())
+	}
+	signalAll(syscall.SIGCONT, proxy)
+	stop = stopThatNamesACall(t, pilot.Server, web)
 	if answer(); stop.wait() != 0 {
 		t.Errorf("after the call: %s", stop.stderr.String())
 	}
@@ -138,20 +177,11 @@ func TestAStopWaitsForACallThatTheProxyHasTakenForHung(t *testing.T) {
 	backend := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { <-answered.Done() }))
 	t.Cleanup(backend.Close)
 	pilot := startPilot(t, writeFile(t, "ebb.yaml", modelConfig), transport.Config{})
-	proxy := spawnEbb(t, "proxy", "--pool", "model", "--backend", backend.URL, "--slots", "1", "--timeout", "1s", "--relay", pilot.Relay, "--http", freeAddr())
+	web := freeAddr()
+	proxy := spawnEbb(t, "proxy", "--pool", "model", "--backend", backend.URL, "--slots", "1", "--timeout", "1s", "--relay", pilot.Relay, "--http", web)
 	startService(t, transport.Config{}, callOverHTTP, pilot.Relay)
 	eventually(t, "a hung call", func() bool { return strings.Contains(proxy.stderr.String(), "a hung call keeps its slot") })
-	var stop *process
-	eventually(t, "a stop to name the proxy", func() bool {
-		// On a machine that stalls until the proxy's lease has ended, a stop rightly says that it has not heard from it.
-		if stop == nil || strings.Contains(stop.stdout.String(), "Confirmed at 0 of 1 gates") {
-			stop = spawnEbb(t, "stop", "--wait", "--server", pilot.Server, "--timeout", patience.String())
-		}
-		if said := stop.stdout.String(); strings.Contains(said, "Confirmed at every gate") {
-			t.Fatalf("with a call in the backend: %s", said)
-		}
-		return strings.Contains(stop.stderr.String(), "A call has yet to end")
-	})
+	stop := stopThatNamesACall(t, pilot.Server, web)
 	if answer(); stop.wait() != 0 {
 		t.Errorf("after the call: %s", stop.stderr.String())
 	}

@@ -24,6 +24,8 @@ That fits the failed run, but the failure did not come again, so it is still not
 
 Another 24 runs, eight at a time on three busy cores, lost none of 3,072 calls. Of their 2,880 rests, 1,029 were over 4.5 s, and none was between 4.998 and 5.001 s.
 
+It then failed twice more on a busy machine, where [the proxy does widen that window](bug-call-crosses-idle-close-behind-proxy.md).
+
 ## HTTP/2
 
 `bench/cases/held-http2-call-idles-out` showed it with hypercorn and httpx: 1 of 5 calls failed in each of two runs. hypercorn closes with no GOAWAY, so the caller could not know that its call had not run.
