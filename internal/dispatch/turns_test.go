@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/knownbug"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -129,6 +130,18 @@ func TestAPlanIsRefusedIfItsTurnWouldComeLate(t *testing.T) {
 	if r.wait(time.Second); r.stores[0].backlog != 0 || len(r.stores[0].waiting) > 0 {
 		t.Errorf("plans that were never heard of again are still counted: %+v", r.stores[0])
 	}
+}
+
+func TestPlansThatAskForNoTurnLeaveAnIdleStoreOpen(t *testing.T) {
+	r := newRig(t)
+	for id := range uint64(100) {
+		r.ask(id+1, redis)
+		r.returns(id + 1)
+		r.wait(20 * ms)
+	}
+	r.ask(101, redis)
+	r.ask(102, redis)
+	knownbug.Shows(t, r.about(102).Verdict == pb.Verdict_VERDICT_STORE_BUSY, "one plan shuts out the next, since only turns raise the limit")
 }
 
 func TestALowBidTakesAFreeTurnButLeavesTheQueueToHighOnes(t *testing.T) {

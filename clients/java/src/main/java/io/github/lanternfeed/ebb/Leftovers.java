@@ -66,6 +66,10 @@ final class Leftovers {
     }
   }
 
+  long moved() {
+    return moved;
+  }
+
   void lookSoon() {
     lookNow.release();
   }

@@ -121,6 +121,18 @@ final class OutcomesTest {
     check(new SpoolFolder(folder, true).files(), List.of(brief, longLived));
   }
 
+  void testReadingSavedValuesIsNoStall() throws Exception {
+    save("1-a.outcomes", 1);
+    CompletableFuture<Boolean> answer = new CompletableFuture<>();
+    Leftovers leftovers = new Leftovers(new SpoolFolder(folder, true), batch -> answer.join());
+    long before = System.nanoTime();
+    Background.thread("leftovers", leftovers::keepLooking).start();
+    leftovers.awaitKnown(PATIENCE.toNanos());
+    check(leftovers.moved() - before > 0, true);
+    leftovers.close();
+    answer.complete(true);
+  }
+
   /** Spools as many outcomes as may wait, and sends them as the next process would. */
   static final class Backlog {
     public static void main(String[] args) throws Exception {
