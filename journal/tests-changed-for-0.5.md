@@ -79,19 +79,21 @@ A third reviewer, which is a model and wrote none of them, read the changes to e
 
 ### Narrower
 
+Each row is as it was found. [The next section](#the-mending) says how the marked ones stand now.
+
 | Test | What is no longer required |
 |---|---|
-| `TestOneServicesGuardrailsFitInTheLedgersMemory` | As an expected failure, it asked that a checkpoint's four copies fit in 400 MiB. It now passes by asking that one copy, summed from the sizes of its structures, fits in 150 MiB, though after six days and not an hour. It counts no checkpoint. A real node [takes about 1 GiB](bugs/bug-guardrails-overrun-ledgers-memory.md), and the manual's figure was raised to that. |
-| `TestHoldsAreBoundedWhereP99MayRiseToo` | As an expected failure, it asked that a crowded process starts no plan. `TestWhereP99MayRiseOnlyAFullProcessIsCrowded` requires that it does start one, unless it is full. The old name now passes in a queueing model, where 0.6% of requests may be refused. [What remains](bugs/bug-slower-p99-lifts-bound-on-holds.md) has two expected failures. |
-| `TestARequestAheadOfAnUpgradesAnswerWaitsForNothing` | As an expected failure, it asked that the bytes arrive within 100 ms. They now [wait a second](bugs/bug-request-ahead-of-an-upgrade-is-held.md). Its three successors set that wait to 1 ms, and the fixture otherwise sets an hour, so they never try the shipped one. They add `CONNECT` and forged headers. |
-| `TestALedgerThatIsMadeAnewTakesItsOwnBackupsEstimates` | Its last check is reversed. A young ledger had to keep its own proof of harm, and must now give it up for the backup's estimates, which [may acquit no plan](bugs/bug-ledger-restore-lifts-withdrawal.md). That protects a withdrawal that was made, but not a proof that no controller has yet acted on. |
+| `TestOneServicesGuardrailsFitInTheLedgersMemory` | **Since mended.** As an expected failure, it asked that a checkpoint's four copies fit in 400 MiB. It now passes by asking that one copy, summed from the sizes of its structures, fits in 150 MiB, though after six days and not an hour. It counts no checkpoint. A real node [takes about 1 GiB](bugs/bug-guardrails-overrun-ledgers-memory.md), and the manual's figure was raised to that. |
+| `TestHoldsAreBoundedWhereP99MayRiseToo` | **Since mended.** As an expected failure, it asked that a crowded process starts no plan. `TestWhereP99MayRiseOnlyAFullProcessIsCrowded` requires that it does start one, unless it is full. The old name now passes in a queueing model, where 0.6% of requests may be refused. [What remains](bugs/bug-slower-p99-lifts-bound-on-holds.md) has two expected failures. |
+| `TestARequestAheadOfAnUpgradesAnswerWaitsForNothing` | **Since mended in part.** As an expected failure, it asked that the bytes arrive within 100 ms. They now [wait a second](bugs/bug-request-ahead-of-an-upgrade-is-held.md). Its three successors set that wait to 1 ms, and the fixture otherwise sets an hour, so they never try the shipped one. They add `CONNECT` and forged headers. |
+| `TestALedgerThatIsMadeAnewTakesItsOwnBackupsEstimates` | **Since mended.** Its last check is reversed. A young ledger had to keep its own proof of harm, and must now give it up for the backup's estimates, which [may acquit no plan](bugs/bug-ledger-restore-lifts-withdrawal.md). That protects a withdrawal that was made, but not a proof that no controller has yet acted on. |
 | `TestTokensAreShortURLSafeAndExact` | The default token may have 168, 196 and 631 characters, where it had 96, 112 and 594. The old limits hold only for plain tokens. That is [a stated cost of encryption](bugs/bug-token-reveals-its-request.md). |
-| The ledger's helper `bare.read` | A scan had to give exactly the rows that the ledger counts. It may now give as many more as it says that it [added as notices](bugs/bug-restore-after-prune-loses-requests.md), so the helper cannot see it add too many. |
+| The ledger's helper `bare.read` | **Since mended.** A scan had to give exactly the rows that the ledger counts. It may now give as many more as it says that it [added as notices](bugs/bug-restore-after-prune-loses-requests.md), so the helper cannot see it add too many. |
 | `TestHandlersAndClientsActAsUnderNetHTTP` | Its full-duplex handler now reads the body first, so one that leaves it unread is no longer compared. The reason is fair: [net/http's own server panics there](bugs/bug-test-server-panics-on-unread-body.md). |
-| `bench/cases/holds-get-other-posts-refused` | It sets `allow_slower_p99` and a cutoff of 450 ms, so it no longer tests default settings, and it has no control with `GET`. The load, the backend's limit and the thresholds are the tester's. It is as strict for its bug: at 8d8512fb it failed 534 of 12,000 calls. At 571a38d3 it failed none, and 3,806 were enhanced. |
-| `bench/cases/one-pause-starves-agents-client` | It sets `allow_slower_p99` and a cutoff of 340 ms, so it no longer tests default settings, under which the tester's case needed half of the replies enhanced. Its plan also calls over HTTP, where that one used gRPC. The load, the pause and the thresholds are the same. It is as strict for its bug: 60% were `starved` at 8d8512fb, where 30% may be, and none at 571a38d3. `bench/cases/check` runs neither case. |
-| `TestOnlyADyingZonesWindowsThatContainItsCrashBreak` | It was to excuse only the dying zone's windows that contain the crash. It also excuses the whole fleet's single seconds that do, and that was added [after six schedules failed there](latency-of-a-zone-that-dies.md), by 1.01 to 1.21%. Those seconds have no bound, so harm of any size in them passes unless another window shows it. The other zones' windows and the fleet's longer ones must hold. It stops at one pair if that holds, where the standard is three. |
-| `TestTheKeptSchedulesKeepEveryPromise` | It is new, and asks less than its name. It has the same exception for a zone's crash, and lets `random-9400249` fail 9% more requests than the control, of any kind. The guarantees allow that only for timeouts, and as the worst single run: the mean is 1.1%. So a lasting rise of several percent would pass. |
+| `bench/cases/holds-get-other-posts-refused` | **Since mended in part.** It sets `allow_slower_p99` and a cutoff of 450 ms, so it no longer tests default settings, and it has no control with `GET`. The load, the backend's limit and the thresholds are the tester's. It is as strict for its bug: at 8d8512fb it failed 534 of 12,000 calls. At 571a38d3 it failed none, and 3,806 were enhanced. |
+| `bench/cases/one-pause-starves-agents-client` | **Since mended in part.** It sets `allow_slower_p99` and a cutoff of 340 ms, so it no longer tests default settings, under which the tester's case needed half of the replies enhanced. Its plan also calls over HTTP, where that one used gRPC. The load, the pause and the thresholds are the same. It is as strict for its bug: 60% were `starved` at 8d8512fb, where 30% may be, and none at 571a38d3. `bench/cases/check` runs neither case. |
+| `TestOnlyADyingZonesWindowsThatContainItsCrashBreak` | **Since mended.** It was to excuse only the dying zone's windows that contain the crash. It also excuses the whole fleet's single seconds that do, and that was added [after six schedules failed there](latency-of-a-zone-that-dies.md), by 1.01 to 1.21%. Those seconds have no bound, so harm of any size in them passes unless another window shows it. The other zones' windows and the fleet's longer ones must hold. It stops at one pair if that holds, where the standard is three. |
+| `TestTheKeptSchedulesKeepEveryPromise` | **Since mended.** It is new, and asks less than its name. It has the same exception for a zone's crash, and lets `random-9400249` fail 9% more requests than the control, of any kind. The guarantees allow that only for timeouts, and as the worst single run: the mean is 1.1%. So a lasting rise of several percent would pass. |
 
 ### Not narrower
 
@@ -109,3 +111,49 @@ A third reviewer, which is a model and wrote none of them, read the changes to e
 | Python's tests of Redis and of servers, the rolling upgrade, groups of earlier versions, a stalled resume, the mixed fleet, the front's varied requests, bodies and heads, changed tokens and proofs of harm | Stricter | They have more inputs or assertions. Redis's `hkeys` gave way to `hmget` and `hgetall`. |
 | Tests in `choose`, `client`, `governor`, `dispatch`, `quorum`, `ledger`, `uplift` and the root package | As strict | The same conditions, through `knownbug.Shows`. |
 | The rest | As strict | Only a name, a signature or a helper changed, or new tests were added beside them. Tests that read a token now use the key, and those that fill a ledger in `cmd/ebb` still use plain tokens. `TestAReportFromAnySecondReadsNoBlock` has a more modest name, and the same assertion. |
+
+## The mending
+
+A fourth reviewer, which is a model and wrote none of them, read the changes to existing tests, cases, checkers and docs in `git diff 63306ff8 13f74dd4`. Every verdict on strictness comes only from reading. It ran no case, no replay of `lab/sim` and no Java, and took no fix out to see a test fail.
+
+### The narrower rows
+
+Six are mended, three in part, and two not.
+
+| Test | Verdict | Why |
+|---|---|---|
+| Guardrails' memory | Mended | `TestACheckpointOfOneServicesGuardrailsFitsInTheLedgersMemory` again asks that four copies fit in 400 MiB, and is expected to fail. The manual has its old figure back. |
+| Holds where p99 may rise | Mended | It is expected to fail while any request is refused, and fails outright over 0.2%. It asks for no harm, and no longer that a crowded process starts no plan. |
+| A young ledger's proof | Mended | The proof must outlast the restore again, and the backup must still acquit no plan. |
+| `bare.read` | Mended | It counts the owed notices from the stored rows, and requires exactly those. It shares the ledger's rule for which outcomes are fair. |
+| A dying zone | Mended | The test that passed is gone. `TestADyingZoneKeepsItsLastWindows` is expected to fail, and fails outright over 1.5% in a crash or 1% elsewhere. It starts with three pairs, but with one for the two large scenarios. |
+| The kept schedules | Mended | They start with three pairs, and no crash is excused. `random-9400249` is an expected failure of its own, which allows only timeouts, and 3% more. It stops at the first count of pairs within that, so a rise of a little more could pass. |
+| A request ahead of an upgrade | In part | A test now tries the shipped wait. It requires that second, and nothing requires 100 ms. |
+| `holds-get-other-posts-refused` | In part | It has `DEFAULTS=1` and the control with `GET`. With defaults it wants 20 enhanced replies and not 2,000, since [0.5 serves so few](bugs/bug-holds-get-other-posts-refused.md#with-default-settings). |
+| `one-pause-starves-agents-client` | In part | It has `DEFAULTS=1` and gRPC, and now checks every reply. With defaults it wants a tenth enhanced, and not half. `bench/cases/check` still runs neither case. |
+| Tokens' lengths, and the full-duplex handler | Not mended | Neither test changed. |
+
+### Other changes
+
+None is narrower.
+
+| Test | Verdict | Why |
+|---|---|---|
+| `TestAStopWaitsForAProxysWarmUpCall` | Rightly changed | A stop may now end as unheard, but only if the proxy's lease may have run out. It is then started again, and must still name the call. A paused proxy was added. |
+| Python's tests of giving up | Stricter | A task that gave up must now pass, in 16 forms. So must the wrapped job that was expected to fail, whose test now has work that Ebb never sees start. Three others hide their context deeper, so as to stay hidden. |
+| `TestAReplicaThatReadsNothingCostsNoRequestAndNoMemory` | Stricter | Its old case is the same. The new one proves little on a slow machine, where the relay can hang up before the heap is read. |
+| `TestHoursOf04ThatAreImportedByTwoWaysArePricedOnce`, `TestAWithdrawalThatIsImportedAheadOfItsLedgerOutlastsEarlierEstimates` | Stricter | They were expected to fail, and must now pass. |
+| `TestNoRequestIsShedBeforeALimitIsFound`, `TestASpliceIsExactOrFails`, two tests of members' states, the backup's last line and Python's servers | Stricter | They have more inputs or assertions. |
+| `lab/check`, `roomtest`, the cases' rig and the rest | As strict | Only a message, a helper or an option changed. |
+
+| Page | Change | Verdict |
+|---|---|---|
+| security | Sending away a caller whose certificate has lapsed can fail HTTP/2 calls. | Weaker. It is listed with the drain's bug, and no test shows it for a certificate. |
+| front, stores, python-client | A request can fail until two short idle closes are seen. A detached call that may have run is not sent again. Only some waits make a shared fill safe. | What is left of bugs. Each has a test that is expected to fail. |
+| gate, replication, operations, python-client | A request under 1 CPU gives no extra work even with a limit. A rebuild needs clocks within 30 s. A stage with `or` is held to its smaller pool. `close()` can take 10 s, and redis-py must be 5.0.4. | Costs of fixes and narrower limits, which are stated. |
+| README | It has five more known issues, and runs of a mass reclaim that broke a promise. | No promise changed. Each of the five has a test that is expected to fail, and each of the three that left has one that must pass. |
+
+### New tests on crowded cores
+
+The new quick Go tests passed ten runs under `-race` on two cores, but for two of `policy`, which only compute and were not finished. Python's new tests of flights, waits and backlogs passed eight runs, and that of the files' order was not run. None was found that asserts nothing.
+`TestACellThatHasLostItsGatesIsExplained` passed five runs of five, and then **failed two of four** with four copies on those cores. It waits for the gates to be the first cause, and a guard or the pool stayed ahead of them.
