@@ -223,7 +223,7 @@ func (c *Cell) attend(p *part) {
 			c.feed(p.leg().or)
 		}
 	}
-	if !o.begun && c.now >= p.startBy {
+	if !o.over && !o.begun && c.now >= p.startBy {
 		c.spill(p)
 	}
 	giveUp := p.finishBy
@@ -241,9 +241,10 @@ func (c *Cell) attend(p *part) {
 }
 
 // spill sends a plan that would be refused to a replica of its stage's other pool, if one is ready and no other work waits for it.
+// A plan in several parts stays, since the rest of them would go to the head of the queue that was too long.
 func (c *Cell) spill(p *part) (sent bool) {
 	or := p.leg().or
-	if !or.hasReplicas() || len(or.queue) > 0 || p.queuedAt == or {
+	if p.Share < 1 || len(p.order.parts) != 1 || !or.hasReplicas() || len(or.queue) > 0 || p.queuedAt == or {
 		return false
 	}
 	h, _ := c.pick(or, p)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/lanternfeed/ebb/internal/base/knownbug"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -143,6 +144,37 @@ func TestAStageIsNotRefusedWhileItsOtherPoolIsIdle(t *testing.T) {
 	if first, second := len(r.gates[replica1].jobs), len(r.gates[replica2].jobs); !refused || first != 1 || second != 1 {
 		t.Errorf("the replicas got %d and %d jobs, and a plan was refused once they were busy: %v", first, second, refused)
 	}
+}
+
+// splitUntilRefused sends plans in four parts to a stage with another pool, and returns how many parts the replicas got.
+func splitUntilRefused(t *testing.T) (spilled int) {
+	r := newRig(t)
+	stage := on("serving")
+	stage.Or, stage.CostNs = "model", int64(40*ms)
+	for id := uint64(1); id <= 20; id++ {
+		o := r.order(stage)
+		for n := range uint32(4) {
+			quarter := through(0)
+			quarter.Share, quarter.Number = 0.25, n
+			r.send(id, o, quarter)
+			o = nil
+		}
+		if spilled = len(r.gates[replica1].jobs) + len(r.gates[replica2].jobs); spilled > 0 || r.about(id).GetVerdict() == pb.Verdict_VERDICT_BUSY {
+			return spilled
+		}
+	}
+	t.Fatal("no plan was refused or moved")
+	return 0
+}
+
+func TestOnePartOfASplitDoesNotSpillAndLeaveTheRestInAFullQueue(t *testing.T) {
+	if spilled := splitUntilRefused(t); spilled%4 != 0 {
+		t.Errorf("%d of a plan's four parts went to replicas", spilled)
+	}
+}
+
+func TestASplitIsNotRefusedWhileItsOtherPoolIsIdle(t *testing.T) {
+	knownbug.Shows(t, splitUntilRefused(t) == 0, "only a plan in one part spills")
 }
 
 func TestAStageThatWasPricedOnReplicasDoesNotSpillOntoReservedHosts(t *testing.T) {

@@ -10,6 +10,6 @@
 
 **Test:** `TestAStageIsNotRefusedWhileItsOtherPoolIsIdle` in `internal/dispatch`.
 
-**Cost:** None seen. Nine scenarios of `ebb lab sim all` were run with and without it, one pair each, and gave the same files byte for byte.
+**Cost:** It [made split plans late](bug-split-spills-one-part.md), so those no longer spill. Nine scenarios of `ebb lab sim all` were run with and without it, one pair each, and gave the same files byte for byte.
 
 **What remains, by design:** Work that was priced on replicas never spills onto reserved hosts, so that losing the one cannot flood the other. It can be refused while those are idle.
