@@ -86,6 +86,15 @@ The same on another such VM, with 8d8512fb and 9c9f81d8. No request failed, no r
 
 So on a quiet host 0.5 broke latency in one pair of two, and 0.4 in neither. That window was not traced. The fixes cost about 0.02 of harvest.
 
+`mass-stall`, likewise, with 8d8512fb and a008b636. No request failed, no reply was wrong and no record was lost.
+
+| Run | Latency of 0.4 | Of 0.5 | Worst window's p99 of 0.4 | Of 0.5 | Harvest of 0.4 | Of 0.5 | Seconds that CPUs waited for the host |
+|---|---|---|---|---|---|---|---|
+| Warm-up | Inconclusive | Holds | 1.719 | 1.058 | 0.287 | 0.582 | 100 and 4 |
+| 1 | Inconclusive: 1.22% over the limit | Holds | 1.091 | 1.057 | 0.588 | 0.568 | 0.9 and 1.1 |
+| 2 | Holds | Holds | 1.063 | 1.018 | 0.602 | 0.597 | 0.6 and 0.5 |
+| 3 | Holds | Holds | 1.042 | 1.044 | 0.600 | 0.594 | 0.7 and 0.7 |
+
 ## Each call, and the ledger's throughput
 
 8d8512fb and 511f6273 ran in turn on a 32-core AMD EPYC VM, once to warm up and then three times each. Its host was busy during the first of the three, for both. Each entry gives all three runs.

@@ -48,7 +48,7 @@ func awaitCause(t *testing.T, server, kind, words string) {
 
 // A cell would borrow a replica, but is lent no reserved host.
 func TestACellThatHasLostItsGatesIsExplained(t *testing.T) {
-	slowtest.Sweep(t)
+	slowtest.Alone(t)
 	t.Parallel()
 	pilot := startPilot(t, writeFile(t, "ebb.yaml", strings.Replace(modelConfig, "opportunistic", "reserved", 1)), transport.Config{})
 	relays, gates := []string{pilot.Relay}, map[string]*gate.Gate{}

@@ -370,9 +370,9 @@ func TestALeaderWhoseLoopHangsNamesItsSuccessor(t *testing.T) {
 		view, _ := hung.node().Leadership()
 		return !view.IsSelf && view.Leader != hung.addr
 	})
-	if m := must(c.admin().Members(c.ctx()))[slices.Index(c.hosts, hung)]; m.State != "deposed" {
-		t.Errorf("it is shown as %+v", m)
-	}
+	c.eventually("it is shown as deposed", func() bool {
+		return must(c.admin().Members(c.ctx()))[slices.Index(c.hosts, hung)].State == "deposed"
+	})
 }
 
 func fetchSpare(n *Node, lender *host, own *pb.QuorumIdentity, evenDamaged bool) (*pb.QuorumApplied, error) {

@@ -49,10 +49,11 @@ func TestALedgerThatIsRebuiltAcquitsNoPlanOnTheRecordsThatItHasLeft(t *testing.T
 	if c.acquits() {
 		t.Error("the earlier trial would end a withdrawal")
 	}
-	info := c.hosts[survivor].node.machine.meta.Load()
-	if c.acquits(); c.hosts[survivor].node.machine.meta.Load() != info {
-		t.Error("each estimate writes to the ledger")
-	}
+	eventually(t, "an estimate writes nothing to the ledger", func() bool { // The leader's chores write too.
+		info := c.hosts[survivor].node.machine.meta.Load()
+		c.acquits()
+		return c.hosts[survivor].node.machine.meta.Load() == info
+	})
 }
 
 func TestALedgerThatKeepsItsOwnEstimatesAcquitsNoPlanOnThemAfterAnImport(t *testing.T) {
