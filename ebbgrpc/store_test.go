@@ -17,6 +17,8 @@ import (
 	"github.com/lanternfeed/ebb/ebbgrpc"
 	"github.com/lanternfeed/ebb/ebbtest"
 	"github.com/lanternfeed/ebb/internal/client"
+	"github.com/lanternfeed/ebb/lane"
+	"github.com/lanternfeed/ebb/transport"
 )
 
 // namedConn answers with its name, and with the code that the request is.
@@ -97,6 +99,20 @@ func TestADetachedReadThatPlansCannotSendIsSentOnBaselinesConnection(t *testing.
 		if err := <-got; status.Code(err) != c.want || res.Value != "base" {
 			t.Errorf("%+v: the read got %v, and the reply is %q", c, err, res.Value)
 		}
+	}
+}
+
+func TestADetachedReadThatALaneCannotSendIsSentOnBaselinesConnection(t *testing.T) {
+	forPlans := lane.Dial(transport.Config{}, "127.0.0.1:0")
+	defer forPlans.Close()
+	store, got := ebbgrpc.Store("features", emptyStore{}, forPlans), make(chan error, 1)
+	res, _ := ebb.Do(t.Context(), ebbtest.Enhanced(t, "deep", nil), ebb.Request{}, func(context.Context) (string, error) { return "base", nil },
+		ebb.Plans[string]{"deep": func(ctx context.Context) (string, error) {
+			got <- store.Invoke(context.WithoutCancel(ctx), "/test.Store/Get", &emptypb.Empty{}, &emptypb.Empty{})
+			return "deep", nil
+		}})
+	if err := <-got; status.Code(err) != codes.NotFound || res.Value != "base" {
+		t.Errorf("the read got %v, and the reply is %q", err, res.Value)
 	}
 }
 

@@ -95,6 +95,8 @@ func (r *reader) exchange(ctx context.Context, cmds []redis.Cmder, p *passage, o
 	// Only a read with limits of its own may be detached. The failure of any other must reach the store's dispatcher first.
 	if timeout, detached := client.OwnLimits(p.plan); detached || !timeout.IsZero() {
 		if again, why := unrun(cmds); why != nil {
+			// Trespassing ends the plan, after which the store's dispatcher hears of no failure.
+			_ = client.Read(p.plan, r.store, func() error { return why })
 			failAll(again, nil)
 			if answer = p.trespass(ctx, why, onBaselines, again); len(cmds) == 1 {
 				cmds[0].SetErr(answer)

@@ -18,6 +18,11 @@ func unrun(cmds []redis.Cmder) (again []redis.Cmder, why error) {
 	switch {
 	case !isTx && len(cmds) > 0 && !slices.ContainsFunc(cmds, func(cmd redis.Cmder) bool { return !replicaRefused(cmd.Err()) }):
 		return cmds, cmds[0].Err()
+	case isTx && redis.IsExecAbortError(cmds[len(cmds)-1].Err()): // That says that none was run.
+		if i := slices.IndexFunc(inner, func(cmd redis.Cmder) bool { return replicaRefused(cmd.Err()) }); i >= 0 {
+			return cmds, inner[i].Err()
+		}
+		return nil, nil
 	case len(again) == 0, isTx && len(again) < len(inner):
 		return nil, nil
 	case isTx:

@@ -34,19 +34,24 @@ func (c *losesAnswers) Read(p []byte) (int, error) {
 	return n, err
 }
 
-func TestADetachedCommandThatThePlansClientCannotRunGoesToBaselinesOnce(t *testing.T) {
-	const keys = 6
-	primary, _ := startRedis(t)
-	replica, _ := startRedis(t)
+// demote makes a server the replica of one that never answers.
+func demote(t *testing.T, replica *redis.Client) {
 	silent, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer silent.Close()
+	t.Cleanup(func() { _ = silent.Close() })
 	host, port, _ := net.SplitHostPort(silent.Addr().String())
 	if err := replica.Do(t.Context(), "replicaof", host, port).Err(); err != nil {
 		t.Fatal(err)
 	}
+}
+
+func TestADetachedCommandThatThePlansClientCannotRunGoesToBaselinesOnce(t *testing.T) {
+	const keys = 6
+	primary, _ := startRedis(t)
+	replica, _ := startRedis(t)
+	demote(t, replica)
 	// open gives a Ring whose shard b is at the given socket.
 	open := func(b string, loses bool) *redis.Ring {
 		ring := redis.NewRing(&redis.RingOptions{
@@ -115,5 +120,24 @@ func TestADetachedCommandThatThePlansClientCannotRunGoesToBaselinesOnce(t *testi
 				t.Errorf("%s: got %v, which ran %q times, and the reply %q", name, cmd, ran, res.Value)
 			}
 		}
+	}
+}
+
+func TestADetachedTransactionThatAReplicaAbortsGoesToBaselinesOnce(t *testing.T) {
+	primary, _ := startRedis(t)
+	replica, _ := startRedis(t)
+	demote(t, replica)
+	rdb := closing(t, redis.NewClient(&redis.Options{Network: "unix", Addr: primary.Options().Addr}))
+	ebbredis.Store("features", rdb, closing(t, redis.NewClient(&redis.Options{Network: "unix", Addr: replica.Options().Addr})))
+	got := make(chan error, 1)
+	res := do(t.Context(), t, base, func(ctx context.Context) string {
+		ctx = context.WithoutCancel(ctx)
+		tx := rdb.TxPipeline()
+		tx.Get(ctx, "k")
+		got <- incrIn(ctx, tx, "n").Err()
+		return "plan"
+	})
+	if err, ran := <-got, primary.Get(t.Context(), "n").Val(); err != nil || ran != "1" || res.Value != "base" {
+		t.Errorf("got %v, from a command that ran %q times, and the reply %q", err, ran, res.Value)
 	}
 }

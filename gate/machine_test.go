@@ -10,6 +10,7 @@ import (
 	"testing/fstest"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/knownbug"
 	"github.com/lanternfeed/ebb/internal/base/owncpu"
 )
 
@@ -91,6 +92,15 @@ func TestAPodThatRequestsUnderOneCPUDoesNoExtraWorkWhateverItsLimit(t *testing.T
 			t.Errorf("%s: got %d cores, of which %d are kept free", c.name, host.Cores, host.KeepFree)
 		}
 	}
+}
+
+func TestAReplicaThatRequestsUnderOneCPUHasTheCoresOfItsLimit(t *testing.T) {
+	root := fstest.MapFS{
+		"proc/self/cgroup":         {Data: []byte("0::/\n")},
+		"sys/fs/cgroup/cpu.weight": {Data: []byte("20\n")},
+		"sys/fs/cgroup/cpu.max":    {Data: []byte("400000 100000\n")},
+	}
+	knownbug.Shows(t, new(Config).host(0, 64, cpusGiven(root, true)).Cores < 4, "the scheduler can keep only one core free, so a host that must keep all has one")
 }
 
 func BenchmarkReadMachine(b *testing.B) {

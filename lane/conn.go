@@ -131,7 +131,7 @@ func (c *Conn) exchange(ctx context.Context, call *pb.LaneCall, waitForReady boo
 	answer := make(chan *pb.LaneReply, 1)
 	if call.Id, err = s.expect(answer); err != nil {
 		<-s.room
-		return nil, status.Errorf(codes.Unavailable, "%s: %v", c.addr, err)
+		return nil, lanewire.Unsent{Status: status.Newf(codes.Unavailable, "%s: %v", c.addr, err)}
 	}
 	if err := s.send(ctx, call); err != nil {
 		s.take(call.Id)

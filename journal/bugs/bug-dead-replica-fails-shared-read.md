@@ -10,6 +10,8 @@
 
 **Tests:** `TestADetachedCommandThatThePlansClientCannotRunGoesToBaselinesOnce` and `TestADetachedReadThatPlansCannotSendIsSentOnBaselinesConnection`.
 
-**Cost:** A Redis read with its own timeout ends its plan before its failure is reported, so such a failure no longer narrows the store's limit. If both clients are down, a detached read waits for each in turn.
+**Cost:** If both clients are down, a detached read waits for each in turn.
 
 **What remains:** A shared read first waits through the second client's retries, or for its timeout if the replica hangs. And it keeps an error after which the command may have been run, such as a lost answer or a timeout, since Ebb cannot tell a read from a write. The same goes for a pipeline of which a replica refuses only some commands. `TestADetachedReadWhoseAnswerThePlansClientLosesIsAnswered` is expected to fail. A list of commands that only read would cover most of this, and was not tried.
+
+The fix left [three gaps](bug-unrun-read-keeps-plans-error.md), and at first [hid failures from the store's limit](bug-failed-redis-read-not-reported.md).

@@ -42,6 +42,6 @@ A fixed set of callers also stops sending at some number. But there one caller r
 
 **What failed:** Keeping a finding whatever the mean did. Four staggered callers were taken for a limit, and lost every plan on some seeds. Never trying again was not chosen, since one wrong finding would then cap a busy process for good.
 
-**Cost:** With no limit, the worst of 12 seeds enhanced 97.6% of 200 requests a second, where it had 99.1%, and 95.9% of those four callers', where it had 97.3%.
+**Cost:** With no limit, the worst of 12 seeds enhanced 97.6% of 200 requests a second, where it had 99.1%, and 95.9% of those four callers', where it had 97.3%. Larger sets of callers [lost far more](bug-false-limit-ends-plans.md).
 
 **Tests:** `TestNoRequestIsShedBeforeALimitIsFound` fails outright if a request is shed after 15 minutes. `TestHoldsAreBoundedWhereP99MayRiseToo` passed while 0.6% were shed. It is now expected to fail while any is, and fails outright over 0.2%.

@@ -21,6 +21,8 @@ const (
 	workSlack, leastWork = 1.5, 2 * time.Millisecond
 	// The usual gap is a running mean, so a limit that has been found is dropped only once that is waver times too short for it.
 	waver = 2
+	// From a margin of wideMargin, a true limit's refills are so far within their bound that it needs no widening.
+	wideMargin = 4
 	// A queue that holds have made is gone after longestDrain arrivals, and drainPerPlace more for each place.
 	longestDrain, drainPerPlace, rushRate = 512, 8, 1.3
 )
@@ -157,8 +159,12 @@ func (l *limit) leave(now mono.Time) {
 
 // plausible reports whether a lull at the top could be a limit's, and not that of a fixed set of callers. Its bounds are widened by slack.
 func (l *limit) plausible(slack float64) bool {
-	usual := slack * float64(l.usual.mean)
-	return float64(l.refill.mean) < refillSlack*float64(l.margin())*usual && float64(max(l.work.mean, leastWork)) < workSlack*float64(l.top)*usual
+	usual := float64(l.usual.mean)
+	longestRefill := refillSlack * float64(l.margin()) * usual
+	if l.margin() < wideMargin {
+		longestRefill *= slack
+	}
+	return float64(l.refill.mean) < longestRefill && float64(max(l.work.mean, leastWork)) < slack*workSlack*float64(l.top)*usual
 }
 
 // full reports whether a limit has been found, and too few places under it are free.

@@ -44,6 +44,26 @@ func TestCallersThatMeetNoLimitKeepTheirPlansWhereP99MayRise(t *testing.T) {
 	}
 }
 
+// leastEnhanced is the worst of five seeds for callers that meet no limit.
+func leastEnhanced(s roomtest.Service) float64 {
+	s.Processes, s.Places, s.Plan, s.SlowerP99 = 1, 10000, longPlan, true
+	least := 1.0
+	for seed := range uint64(5) {
+		least = min(least, s.Run(seed+1, newRoom).Enhanced)
+	}
+	return least
+}
+
+func TestAFalseLimitIsDroppedOnceItsCallersComeBackSooner(t *testing.T) {
+	if least := leastEnhanced(roomtest.Service{Callers: 16, Pause: 5 * time.Millisecond, Stagger: 20 * time.Millisecond}); least < 0.93 {
+		t.Errorf("only %.2f of requests were enhanced", least)
+	}
+}
+
+func TestManyCallersThatPauseAreNeverTakenForALimit(t *testing.T) {
+	knownbug.Shows(t, leastEnhanced(roomtest.Service{Callers: 64, Pause: 20 * time.Millisecond}) < 0.93, "a finding that was made by chance stands for 10 minutes")
+}
+
 func TestSingleWorkersDoNotQueueWhereP99MayRise(t *testing.T) {
 	o := roomtest.Service{PerSecond: 80, Processes: 4, Places: 1, Plan: longPlan, SlowerP99: true}.Run(1, newRoom)
 	knownbug.Shows(t, o.P99 > 2*longPlan, "a worker with a queue looks like one caller that waits for each reply")

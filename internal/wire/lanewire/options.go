@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"path"
 	"strings"
 
@@ -97,6 +98,17 @@ func (o options) withCredentials(ctx context.Context, md metadata.MD, method str
 	return metadata.Join(md, metadata.New(added)), err
 }
 
+// Unsent is the error of a call that had no connection. As in grpc-go, it has no peer.
+type Unsent struct{ Status *status.Status }
+
+func (u Unsent) Error() string { return u.Unwrap().Error() }
+
+// Unwrap returns the status as an error.
+func (u Unsent) Unwrap() error { return u.Status.Err() }
+
+// GRPCStatus is for status.FromError.
+func (u Unsent) GRPCStatus() *status.Status { return u.Status }
+
 // finish serves the options that learn how a call ended. The reply is nil if there was none.
 func finish(r Request, reply *pb.LaneReply, err error) {
 	for _, option := range r.Options {
@@ -106,7 +118,9 @@ func finish(r Request, reply *pb.LaneReply, err error) {
 		case grpc.TrailerCallOption:
 			*option.TrailerAddr = unpack(reply.GetTrailer())
 		case grpc.PeerCallOption:
-			*option.PeerAddr = peer.Peer{Addr: name(r.Authority), LocalAddr: name("")}
+			if !errors.As(err, new(Unsent)) {
+				*option.PeerAddr = peer.Peer{Addr: name(r.Authority), LocalAddr: name("")}
+			}
 		}
 	}
 	for _, option := range r.Options {

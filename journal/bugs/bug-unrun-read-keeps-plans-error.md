@@ -1,0 +1,13 @@
+# A shared read kept the plans' error, though it was never run
+
+**Found by:** A tester, which is a model, trying [the fix for a dead replica](bug-dead-replica-fails-shared-read.md). By reading, 0.4 has it too.
+
+**How it showed:** Of about 7,490 requests, 16 failed when a replica refused a transaction, 22 with a dead server behind a `lane.Conn`, and 25 with a dead replica behind a TCP proxy.
+
+**Cause:** A replica's refusal was taken only outside a transaction. A lane named a peer even if it had no connection. And a handshake that is cut off gives EOF, as a lost answer does.
+
+**Fix:** A transaction goes to baseline's client if a replica refused one of its commands and `EXEC` said `EXECABORT`, which proves that none ran. A lane's call that had no connection has no peer, as in grpc-go.
+
+**Tests:** `TestADetachedTransactionThatAReplicaAbortsGoesToBaselinesOnce` and `TestADetachedReadThatALaneCannotSendIsSentOnBaselinesConnection`.
+
+**What remains:** The proxy. `TestADetachedReadWhoseHandshakeFailsIsAnswered` is expected to fail. By reading, so do `NOPERM`, `BUSY`, `CLUSTERDOWN`, a failed TLS handshake, and a refused transaction on a Ring or cluster, where each shard has its own `EXEC`. No fix was tried. It would have to learn, for each command and each try, whether it was written, and a mistake would run a write twice.
