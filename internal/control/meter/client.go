@@ -66,8 +66,6 @@ func (c *Client) Observe(in *choose.Input, d choose.Decision, baselineTook time.
 		}
 	} else if in.Shard != "" {
 		entry(&t.shards, in.Shard, MaxShards).untimed++
-	} else if len(in.Shards) > 0 { // Work that fans out is split among them, so one at random stands for all.
-		entry(&t.shards, in.Shards[t.offers.random.Uint64()%uint64(len(in.Shards))], MaxShards).untimed++
 	}
 }
 

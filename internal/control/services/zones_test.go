@@ -230,6 +230,16 @@ func TestAZonesLimitHoldsOnGatesThatStateNoZone(t *testing.T) {
 	}
 }
 
+// shardGates gives each of the shards "0", "1" and so on a core in the zone "z".
+func (w *world) shardGates(shards int) {
+	for shard := range shards {
+		at := gatesIn("z", "z")
+		at.Shard = fmt.Sprint(shard)
+		w.reach = append(w.reach, at)
+	}
+}
+
+// This test is expected to fail: journal/bugs/bug-plan-limit-ignores-fan-out-shards.md.
 func TestAPlansLimitHoldsOnTheShardsThatItFansOutTo(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, `
@@ -238,15 +248,30 @@ plans:
   a: {service: a, stages: [{name: model, pool: model, cost: 20ms, fan_out: all}], mode: live}`, "a")
 	n := w.tenants[0]
 	n.rate, n.zone, n.prepare = 400, "z", func(in *choose.Input) { in.Shards = []string{"0", "1"} }
-	for shard := range 12 {
-		at := gatesIn("z", "z")
-		at.Shard = fmt.Sprint(shard)
-		w.reach = append(w.reach, at)
-	}
+	w.shardGates(12)
 	w.scope(limitOf("a", "", 0.2))
 	w.run(20 * time.Second)
 	w.run(10 * time.Second)
-	if used := n.attempts * cost.Seconds() / 2; used < 0.1 || used > 0.27 {
-		t.Errorf("under a limit of 20%%, the plan uses %.2f of each of its two shards", used)
+	used := n.attempts * cost.Seconds() / 2
+	if used < 0.1 {
+		t.Fatalf("the plan uses only %.2f of each of its two shards", used)
+	}
+	knownbug.Shows(t, used > 0.27, fmt.Sprintf("under a limit of 20%%, the plan uses %.2f of each of its two shards", used))
+}
+
+func TestAFanOutOverAnotherPoolHidesNoHotShardFromALimit(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, `
+pools: {model: {kind: opportunistic, sharded: true}, index: {kind: opportunistic, sharded: true}}
+plans:
+  a: {service: a, uses: {model: 20ms}, mode: live}
+  wide: {service: a, stages: [{name: index, pool: index, cost: 20ms, fan_out: all}], mode: live}`, "a", "a")
+	hot, wide := w.tenants[0], w.tenants[1]
+	hot.rate, hot.zone, hot.shard = 100, "z", "0"
+	wide.rate, wide.zone, wide.prepare = 400, "z", func(in *choose.Input) { in.Shards, in.Hints[0].Plan = []string{"i0", "i1"}, "wide" }
+	w.shardGates(6)
+	w.scope(limitOf("a", "", 0.2))
+	if used, _ := w.settle(20 * time.Second); used*cores < 0.1 || used*cores > 0.27 {
+		t.Errorf("under a limit of 20%%, the plan uses %.2f of its shard", used*cores)
 	}
 }
