@@ -2,6 +2,7 @@ package succession
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -9,11 +10,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/knownbug"
 	"github.com/lanternfeed/ebb/internal/ops/admin"
 	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
 	"github.com/lanternfeed/ebb/internal/value/token"
 	"github.com/lanternfeed/ebb/internal/value/uplift/upliftest"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+	"github.com/lanternfeed/ebb/transport"
 )
 
 func TestAStopIsImportedThoughTheControllersLogIsDamaged(t *testing.T) {
@@ -36,8 +39,13 @@ func TestAStopIsImportedThoughTheControllersLogIsDamaged(t *testing.T) {
 	}
 }
 
-func TestAControllersFolderKeepsItsWithdrawalBesideTheTargetsEarlierGain(t *testing.T) {
-	t.Parallel()
+// gains returns the estimates that would end a withdrawal.
+func (s single) gains(ctx context.Context) []*pb.Estimate {
+	return slices.DeleteFunc(must(s.ledger.Estimates(ctx, false)).Estimates, func(e *pb.Estimate) bool { return e.Low <= 0 || e.Unproven })
+}
+
+// atOdds returns the folder of a controller that has withdrawn a plan, and a cluster that has seen that plan gain.
+func atOdds(t *testing.T) (dir string, to single) {
 	ctx, from, to := t.Context(), start(t, t.TempDir()), start(t, t.TempDir())
 	world, signer := upliftest.NewWorld(2), token.NewSigner(must(to.inService(ctx)).GetKey())
 	world.Holdout, world.Noise = 0.5, 0.5
@@ -48,13 +56,73 @@ func TestAControllersFolderKeepsItsWithdrawalBesideTheTargetsEarlierGain(t *test
 		entries = append(entries, ledgerclient.Entry(signer.Issue(r.Assignment, ""), "", r.Outcome))
 	}
 	must(to.server.Ledger().Append(ctx, entries))
-	gains := func() []*pb.Estimate {
-		return slices.DeleteFunc(must(to.ledger.Estimates(ctx, false)).Estimates, func(e *pb.Estimate) bool { return e.Low <= 0 || e.Unproven })
-	}
-	gain := gains()[0]
+	gain := to.gains(ctx)[0]
 	must(0, from.admin.Inherit(ctx, &pb.InheritRequest{Withdrawals: []*pb.SavedWithdrawal{{Segment: gain.Segment, Plan: gain.Plan, Version: gain.Version}}}))
 	must(0, errors.Join(from.server.Close(), os.RemoveAll(filepath.Join(from.dir, "ledger"))))
-	if got := must(Import{Into: to.Cluster, Timeout: time.Minute}.FromFolder(ctx, from.dir)); got.Withdrawals != 1 || len(gains()) > 0 {
-		t.Errorf("the import gave %+v, and %v would end a withdrawal", got, gains())
+	return from.dir, to
+}
+
+func TestAControllersFolderKeepsItsWithdrawalBesideTheTargetsEarlierGain(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	dir, to := atOdds(t)
+	if got := must(Import{Into: to.Cluster, Timeout: time.Minute}.FromFolder(ctx, dir)); got.Withdrawals != 1 || len(to.gains(ctx)) > 0 {
+		t.Errorf("the import gave %+v, and %v would end a withdrawal", got, to.gains(ctx))
+	}
+}
+
+// This test is expected to fail: journal/bugs/bug-import-in-upgrade-lifts-withdrawal.md.
+// A node of 0.4 leaves its estimates as they were before the import, so a copy from then stands for it.
+func TestANodeThatAppliedAnImportAsVersion04LiftsNoWithdrawal(t *testing.T) {
+	t.Parallel()
+	ctx, before := t.Context(), t.TempDir()
+	dir, to := atOdds(t)
+	records := filepath.Join(to.dir, "ledger")
+	must(0, errors.Join(to.server.Close(), os.CopyFS(before, os.DirFS(records))))
+	to = start(t, to.dir)
+	must(Import{Into: to.Cluster, Timeout: time.Minute}.FromFolder(ctx, dir))
+	must(0, errors.Join(to.server.Close(), os.RemoveAll(records), os.CopyFS(records, os.DirFS(before))))
+	knownbug.Shows(t, len(start(t, to.dir).gains(ctx)) > 0, "a gain from before the import would end its withdrawal")
+}
+
+// oldNode describes itself as a ledger node of 0.4 does.
+type oldNode struct{ pb.UnimplementedLedgerServer }
+
+func (oldNode) Describe(context.Context, *pb.DescribeLedgerRequest) (*pb.LedgerInfo, error) {
+	return new(pb.LedgerInfo), nil
+}
+
+func (s single) withOldNode(t *testing.T) *Cluster {
+	node, listener, err := transport.Config{}.GRPCServer("127.0.0.1:0")
+	must(0, err)
+	pb.RegisterLedgerServer(node, oldNode{})
+	go func() { _ = node.Serve(listener) }()
+	mixed := *s.Cluster
+	mixed.ledger = must(ledgerclient.New(ledgerclient.Config{Addrs: []string{s.server.Addr(), listener.Addr().String()}, Transport: transport.Config{Cluster: s.ID.String()}}))
+	t.Cleanup(func() { node.Stop(); _ = mixed.ledger.Close() })
+	return &mixed
+}
+
+func TestWithdrawalsAreNotImportedBesideALedgerNodeOfVersion04(t *testing.T) {
+	t.Parallel()
+	ctx, from, to := t.Context(), start(t, t.TempDir()), start(t, t.TempDir())
+	job := Import{Into: to.withOldNode(t), Timeout: time.Minute}
+	if err := job.check(ctx, from.Cluster); err != nil {
+		t.Errorf("with no withdrawal: %v", err)
+	}
+	must(from.admin.Stop(ctx, admin.Author{}))
+	from.record(ctx, from.token(ctx))
+	must(0, from.admin.Inherit(ctx, &pb.InheritRequest{Withdrawals: []*pb.SavedWithdrawal{{Plan: "heavy", Version: "v7"}}}))
+	if got, err := job.FromCluster(ctx, from.Cluster); !errors.Is(err, errOldLedger) || got.Added > 0 {
+		t.Fatalf("a running cluster gave %+v, %v", got, err)
+	}
+	must(from.inService(ctx))
+	must(0, from.server.Close())
+	if _, err := job.FromFolder(ctx, from.dir); !errors.Is(err, errOldLedger) || must(to.inService(ctx)).GetControls().GetStop() == nil {
+		t.Errorf("a folder must bring its stop and then fail, and gave %v", err)
+	}
+	job.Into = to.Cluster
+	if must(job.FromFolder(ctx, from.dir)); len(must(to.inService(ctx)).GetWithdrawals()) != 1 {
+		t.Error("after the upgrade, the folder brings no withdrawal")
 	}
 }

@@ -66,7 +66,9 @@ func (i Import) check(ctx context.Context, from *Cluster) error {
 	if err != nil {
 		return err
 	}
-	_, err = i.takesConfig(source.GetConfig(), target.GetConfig())
+	if _, err = i.takesConfig(source.GetConfig(), target.GetConfig()); err == nil && withdraws(source) {
+		err = i.Into.keepsWithdrawals(ctx)
+	}
 	return err
 }
 

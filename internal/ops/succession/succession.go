@@ -153,6 +153,20 @@ func withdraws(source *pb.Bequest) bool {
 	return len(source.GetWithdrawals()) > 0 || slices.ContainsFunc(source.GetBelongings(), func(b *pb.Belongings) bool { return len(b.GetWithdrawals()) > 0 })
 }
 
+var errOldLedger = errors.New("the source has withdrawn plans, which an earlier version's ledger could let return: upgrade all of this cluster's ledger nodes, and import again")
+
+// keepsWithdrawals fails if a ledger node answers as one of 0.4, which ignores DoubtGains and keeps its old gains through an upgrade.
+func (c *Cluster) keepsWithdrawals(ctx context.Context) error {
+	const patience = 2 * time.Second
+	if _, err := c.ledger.Leader(ctx); err != nil { // It names the other nodes.
+		return err
+	}
+	if ledgerclient.SomePlainOnly(c.ledger.DescribeAll(ctx, c.ledger.Addrs(), patience).GetNodes()) {
+		return errOldLedger
+	}
+	return nil
+}
+
 // inherit gives the target what the source's controllers held. Whatever holds work back goes before the configuration that starts it.
 func (i Import) inherit(ctx context.Context, source *pb.Bequest, result *Result) error {
 	to := i.Into.admin
@@ -192,7 +206,9 @@ func (i Import) inherit(ctx context.Context, source *pb.Bequest, result *Result)
 		userKey = source.GetKey()
 	}
 	if err == nil && i.Into.ledger != nil && withdraws(source) { // Its own ledger may come later, or never.
-		err = i.Into.ledger.DoubtGains(ctx)
+		if err = i.Into.keepsWithdrawals(ctx); err == nil {
+			err = i.Into.ledger.DoubtGains(ctx)
+		}
 	}
 	if result.Withdrawals = len(source.GetWithdrawals()); err == nil {
 		err = to.Inherit(ctx, &pb.InheritRequest{Withdrawals: source.GetWithdrawals(), Costs: source.GetCosts(), Belongings: source.GetBelongings(), UserKey: userKey})
