@@ -74,7 +74,7 @@ func (b *Brain) draft(now mono.Time) *pb.Terms {
 		}
 		t.Segments = append(t.Segments, s)
 	}
-	b.values.withdrawn.bindOthers(t)
+	b.values.withdrawn.bind(t)
 	t.Features, t.SharesControls = b.featureTerms(), b.values.latest.GetSharesControls()
 	return t
 }

@@ -74,21 +74,23 @@ func (w withdrawals) segments(plans []*plan) (names []string) {
 	return slices.CompactFunc(names, spelling.Same)
 }
 
-// bindOthers keeps a plan from the segment "" while it is withdrawn from one that the terms had no room for.
-func (w withdrawals) bindOthers(t *pb.Terms) {
-	if len(w) <= maxWithdrawnSegments {
+// bind keeps each withdrawn plan from its segment, or from the segment "" if the terms lack that one.
+func (w withdrawals) bind(t *pb.Terms) {
+	if len(w) == 0 {
 		return
 	}
-	listed := map[string]bool{}
+	listed := map[string]*pb.SegmentTerms{}
 	for _, s := range t.Segments {
-		listed[spelling.Key(s.Name)] = true
+		listed[spelling.Key(s.Name)] = s
 	}
-	others := named(t.Segments, "")
 	for i, p := range t.Plans {
 		own := keyFor("", p.Name, p.Version)
 		for key := range w {
-			if key.plan == own.plan && key.version == own.version && !listed[key.segment] {
-				others.Plans[i].Ceiling = 0
+			if key.plan != own.plan || key.version != own.version {
+				continue
+			}
+			if worths := cmp.Or(listed[key.segment], listed[""]).GetPlans(); i < len(worths) {
+				worths[i].Ceiling = 0
 			}
 		}
 	}

@@ -195,6 +195,23 @@ func TestAWithdrawalThatIsImportedAheadOfItsLedgerOutlastsEarlierEstimates(t *te
 	}
 }
 
+func TestASuccessorServesNoPlanThatAnImportHasJustWithdrawn(t *testing.T) {
+	t.Parallel()
+	for _, segment := range []string{"known", "new"} {
+		w := newWorld(t, twoServices, "a", "b")
+		a, b := w.tenants[0], w.tenants[1]
+		a.rate, b.rate, a.segment = 100, 100, "known"
+		w.run(15 * time.Second)
+		saved := w.all.Inherit(w.now, &pb.InheritRequest{Withdrawals: []*pb.SavedWithdrawal{{Segment: segment, Plan: "a"}}}, 1)
+		w.all, a.segment = New(w.now, w.settings, proto.CloneOf(saved), 2), segment
+		w.all.Hear(w.now, &pb.RelayRequest{Leased: true, Services: []*pb.ServiceRequest{{Name: "a"}, {Name: "b"}}}, 0)
+		w.run(round)
+		if w.run(time.Second); a.attempts > 0.12*a.rate || b.attempts < 0.4*b.rate {
+			t.Errorf("in the segment %q, the withdrawn plan has %v attempts a second, and the other %v", segment, a.attempts, b.attempts)
+		}
+	}
+}
+
 func TestAnImportedGuardrailJoinsAWithdrawalForHarm(t *testing.T) {
 	w := newWorld(t, guarded)
 	w.all.Inherit(w.now, &pb.InheritRequest{Withdrawals: []*pb.SavedWithdrawal{{Plan: "a"}}}, 1)
