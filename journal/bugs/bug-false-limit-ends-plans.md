@@ -12,7 +12,7 @@ In the queueing model, 50 shapes with no limit ran on five seeds, and seven limi
 
 | Version | Shapes under 93% enhanced on some seed | Mean enhanced | Shed at each limit |
 |---|---|---|---|
-| Before findings were kept | 3 | 98.8% | 98 to 469, at six of them |
+| Before findings were kept | 3 | 98.8% | 90 to 469 |
 | With findings kept | 15 | 91.5% | 22 to 100 |
 | Now | 11 | 96.4% | The same at all seven |
 
@@ -20,4 +20,4 @@ In the queueing model, 50 shapes with no limit ran on five seeds, and seven limi
 
 **Test:** `TestAFalseLimitIsDroppedOnceItsCallersComeBackSooner` in `internal/client/room`.
 
-**What remains:** Most of those shapes still find a false limit on some seed, and the worst enhances 2%. `TestManyCallersThatPauseAreNeverTakenForALimit` is expected to fail. Findings are still kept, since the bug that they fixed shed requests, and this one costs only harvest.
+**What remains:** On real processes the tester's script still fails, with 6 of 12 front ends in one run, so no gain was seen there. In the model, most of those shapes still find a false limit on some seed, and the worst enhances 2%. `TestManyCallersThatPauseAreNeverTakenForALimit` is expected to fail. Findings are still kept, since the bug that they fixed shed requests, and this one costs only harvest.

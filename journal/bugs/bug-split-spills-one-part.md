@@ -6,7 +6,7 @@
 
 **Cause:** Sending one part begins its plan. The others then went to the head of the queue that had just been found too long, and could no longer be moved or refused.
 
-**Fix:** Only a plan that is in one part spills. Nor does one that has just ended, which the tester saw by reading.
+**Fix:** Only a plan that is in one part spills. Nor does one that has just ended, which the tester saw by reading. In one run of the tester's script, 4% then ended late and 26% were refused, as before plans spilled.
 
 **Test:** `TestOnePartOfASplitDoesNotSpillAndLeaveTheRestInAFullQueue` in `internal/dispatch`.
 
