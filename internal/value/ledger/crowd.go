@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -75,18 +76,29 @@ func (e *estimators) load(db pebble.Reader) error {
 			continue
 		}
 		f.Apart = false
-		err := f.Estimator.UnmarshalPieces(func(take func([]byte) error) error {
-			return eachBetween(db, tableEstimators.key(uint64(i)), tableEstimators.key(uint64(i+1)), func(_, data []byte) error {
-				piece, err := block.Decompress(data)
-				if err != nil {
-					return err
-				}
-				return take(piece)
-			})
-		})
+		err := f.Estimator.UnmarshalPieces(func(take func([]byte) error) error { return eachPiece(db, uint64(i), take) })
 		if err != nil {
 			return fmt.Errorf("the estimates of %s: %w", f.Outcome.Name, err)
 		}
 	}
 	return nil
+}
+
+// eachPiece gives the pieces of an estimator that was saved apart. They are numbered from 1.
+// Values that are numbered from 0 are slices of a single piece, as earlier builds saved it.
+func eachPiece(db pebble.Reader, estimator uint64, take func([]byte) error) error {
+	var sliced bool
+	var joined []byte
+	err := eachBetween(db, tableEstimators.key(estimator), tableEstimators.key(estimator+1), func(key, data []byte) error {
+		piece, err := block.Decompress(data)
+		if sliced = sliced || bytes.Equal(key, tableEstimators.key(estimator, 0)); err != nil || sliced {
+			joined = append(joined, piece...)
+			return err
+		}
+		return take(piece)
+	})
+	if err != nil || !sliced {
+		return err
+	}
+	return take(joined)
 }

@@ -123,3 +123,20 @@ func TestThePiecesOfTwoNodesCheckpointsCanBeMixed(t *testing.T) {
 		t.Errorf("it does not load whole: %v", err)
 	}
 }
+
+func TestEstimatesThatWereSavedAsSlicesOfOneValueLoadWhole(t *testing.T) {
+	slowtest.Sweep(t)
+	g := newGuarded(t, 2)
+	g.round(0, 2100)
+	g.checkpoint()
+	must(0, g.db.DeleteRange(tableEstimators.key(0), tableEstimators.end(), pebble.NoSync))
+	for i, f := range g.store.estimators.kept() {
+		saved := must(f.Estimator.MarshalBinary())
+		for offset, size := 0, len(saved)/3; offset < len(saved); offset += size {
+			must(0, g.db.Set(tableEstimators.key(uint64(i), uint64(offset)), block.Compress(saved[offset:min(offset+size, len(saved))]), pebble.NoSync))
+		}
+	}
+	if loaded, err := loadStore(g.db, g.layout); err != nil || loaded.estimators.namedCells() != 2*2100 {
+		t.Errorf("it does not load whole: %v", err)
+	}
+}
