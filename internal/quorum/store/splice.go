@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -131,14 +132,13 @@ func (d *database) fillRange(ctx context.Context, start, end []byte, sources ...
 		defer batch.Reset()
 		return errors.Join(batch.Commit(pebble.NoSync), d.flush(ctx))
 	}
-	next := bytes.Clone(start)
-	for turn := 0; ; turn++ {
-		from := bytes.Clone(next)
-		iter, err := sources[turn%len(sources)].DB.NewIter(&pebble.IterOptions{UpperBound: end})
+	next, bound := bytes.Clone(start), end
+	for turn, stuck := 0, 0; ; turn++ {
+		iter, err := sources[turn%len(sources)].DB.NewIter(&pebble.IterOptions{UpperBound: bound})
 		if err != nil {
 			return err
 		}
-		for ok := iter.SeekGE(from); ok; ok = iter.Next() {
+		for ok := iter.SeekGE(bytes.Clone(next)); ok; ok = iter.Next() {
 			value, unread := iter.ValueAndErr()
 			if unread != nil {
 				break // The iterator keeps the error.
@@ -150,13 +150,39 @@ func (d *database) fillRange(ctx context.Context, start, end []byte, sources ...
 				return errors.Join(err, iter.Close())
 			}
 			next = append(append(next[:0], iter.Key()...), 0)
+			stuck = 0
 		}
-		if err := iter.Close(); err == nil {
+		damage := iter.Close()
+		switch stuck++; {
+		case damage == nil && bytes.Equal(bound, end):
 			return save()
-		} else if len(sources) == 1 {
-			return fmt.Errorf("the newer database is damaged at %q, which may have changed since the older: %w", next, err)
-		} else if turn > 0 && bytes.Equal(from, next) {
-			return fmt.Errorf("both databases are damaged at %q: %w", next, err)
+		case damage == nil:
+			next, bound, stuck = bound, end, 0
+		case len(sources) == 1:
+			return fmt.Errorf("the newer database is damaged at %q, which may have changed since the older: %w", next, damage)
+		case stuck == len(sources):
+			// A read opens the next table of every level, so the damage that stops one source may be far ahead.
+			nearer, err := nextTable(sources, next, bound)
+			if err != nil || bytes.Equal(nearer, bound) {
+				return fmt.Errorf("both databases are damaged at %q: %w", next, errors.Join(damage, err))
+			}
+			bound, stuck = nearer, 0
 		}
 	}
+}
+
+// nextTable returns the first key after start at which a source's table begins, or end if none does before that.
+func nextTable(sources []*database, start, end []byte) ([]byte, error) {
+	for _, source := range sources {
+		levels, err := source.DB.SSTables()
+		if err != nil {
+			return nil, err
+		}
+		for _, table := range slices.Concat(levels...) {
+			if first := table.Smallest.UserKey; bytes.Compare(first, start) > 0 && (end == nil || bytes.Compare(first, end) < 0) {
+				end = first
+			}
+		}
+	}
+	return bytes.Clone(end), nil
 }

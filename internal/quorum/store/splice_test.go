@@ -122,3 +122,49 @@ func TestAViewOfADamagedDatabaseGoesOnPastTheDamage(t *testing.T) {
 		t.Errorf("%d of %d keys were not read, and the database says %v", unread, len(want), err)
 	}
 }
+
+// A read opens the next table of every level, however far ahead its keys are.
+func TestDamageInALaterTableHidesNoEarlierKeyFromASplice(t *testing.T) {
+	own := Config{FS: vfs.NewMem(), Dir: "own", Load: func(pebble.Reader) error { return nil }, Failed: func(error) {}, Logger: slog.New(slog.DiscardHandler)}
+	own.Tune = func(o *pebble.Options) {
+		o.DisableAutomaticCompactions = true
+		o.Experimental.SpanPolicyFunc = func(start []byte) (pebble.SpanPolicy, []byte, error) {
+			return pebble.SpanPolicy{}, []byte{start[0] + 1}, nil
+		}
+	}
+	other := own
+	other.Dir = "other"
+	for damaged, cfg := range map[string]Config{"b": own, "j2": other} {
+		s := must(Open(cfg))
+		for i, keys := range [][]string{{"b", "j1", "j3"}, {"j2"}} {
+			must(0, s.Apply(uint64(i+1), func(_ pebble.Reader, batch *pebble.Batch) (*pb.QuorumApplied, error) {
+				for _, key := range keys {
+					must(0, batch.Set([]byte(key), []byte(key), nil))
+				}
+				return &pb.QuorumApplied{Index: uint64(i + 1), Term: 1}, nil
+			}))
+			must(0, s.Flush(t.Context()))
+		}
+		db := s.live.Load()
+		tables := slices.Concat(must(db.DB.SSTables())...)
+		must(0, s.Close())
+		table := tables[slices.IndexFunc(tables, func(table pebble.SSTableInfo) bool { return string(table.Smallest.UserKey) == damaged })]
+		path := cfg.FS.PathJoin(db.dir, table.BackingSSTNum.String()+".sst")
+		data := must(raftlog.ReadFile(cfg.FS, path))
+		data[0] ^= 1
+		must(0, raftlog.WriteFile(cfg.FS, path, data))
+	}
+	if err := own.Splice(t.Context(), "other/"+fmt.Sprintf(liveName, 0), "spliced", nil); err != nil {
+		t.Fatal(err)
+	}
+	must(0, own.Replace("spliced"))
+	s := must(Open(own))
+	defer s.Close()
+	for _, key := range []string{"b", "j1", "j2", "j3"} {
+		value, closer, err := s.live.Load().DB.Get([]byte(key))
+		if err != nil || string(value) != key {
+			t.Fatalf("%s is %q: %v", key, value, err)
+		}
+		must(0, closer.Close())
+	}
+}
