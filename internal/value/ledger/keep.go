@@ -106,7 +106,7 @@ func (s service) keepFrom(ctx context.Context, first, last int64, least floor) (
 		if size += finals[i].Size; i > 0 && size > most {
 			return finals[i].Hour, nil
 		}
-		if _, err := s.proposeSteps(ctx, finals[i].proposals(), least); err != nil {
+		if _, err := s.proposeSteps(ctx, finals[i].proposals(), least, s.proposeTallyStep); err != nil {
 			return first, err
 		}
 	}

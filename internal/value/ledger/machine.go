@@ -202,6 +202,12 @@ func (m *machine) forgottenBefore() int64 {
 	return m.store.forgottenBefore()
 }
 
+func (m *machine) doomedBefore() int64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.store.doomedBefore
+}
+
 // withKey returns keys with a new one first.
 func withKey(keys [][]byte, key []byte) [][]byte {
 	if slices.ContainsFunc(keys, func(k []byte) bool { return bytes.Equal(k, key) }) {

@@ -91,7 +91,7 @@ func Open(cfg Config) (*Node, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	n := &Node{
 		cfg: cfg, group: group, machine: m, reading: semaphore.NewWeighted(maxReading), reporting: semaphore.NewWeighted(maxReports),
-		startWall: cfg.WallClock(), startMono: mono.Now(), stop: stop,
+		startWall: cfg.WallClock(), startMono: mono.Now(), stop: stop, upkeep: upkeep{dooming: semaphore.NewWeighted(doomingWhole)},
 	}
 	n.disk = newDiskWatch(n, peers)
 	n.inFlight = semaphore.NewWeighted(inFlightLimit(n.disk.own.Load().reserve))

@@ -213,6 +213,12 @@ func (s service) Prune(ctx context.Context, request *ebbv1.PruneRequest) (*ebbv1
 }
 
 func (s service) pruneStep(ctx context.Context, before int64, cursor []byte) (rows uint64, next []byte, err error) {
+	if before > s.machine.doomedBefore() {
+		if err := s.upkeep.dooming.Acquire(ctx, doomingWhole); err != nil {
+			return 0, nil, s.unavailable(err)
+		}
+		defer s.upkeep.dooming.Release(doomingWhole)
+	}
 	result, err := s.propose(ctx, commandPrune.with(uint64(before), cursor))
 	if err != nil {
 		return 0, nil, err

@@ -1,11 +1,14 @@
 package ledger
 
 import (
+	"context"
+	"errors"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lanternfeed/ebb/internal/base/slowtest"
@@ -55,5 +58,31 @@ func TestTheLogIsShedThoughARecordArrivesMeanwhile(t *testing.T) {
 	must(0, c.hosts[0].node.group.ShedLog(ctx))
 	if after := raftlog.FolderBytes(disk, "ledger/log"); after > before/10 {
 		t.Errorf("the log had %d bytes, and has %d", before, after)
+	}
+}
+
+func TestARoundThatAPruneOvertakesFilesNothing(t *testing.T) {
+	t.Parallel()
+	c := onDisk(t, vfs.NewMem())
+	node, ctx, issued := service{Node: c.hosts[0].node}, patient(t), time.Now().Add(-time.Minute)
+	source := newSource(1)
+	c.send(source.entries(100, issued))
+	_, err := node.proposeFromView(ctx, func(context.Context, pebble.Reader) ([][]byte, error) {
+		f := filing{grain: hourly}
+		for _, r := range source.want {
+			must(0, f.add(&r))
+		}
+		_, _, err := c.client.PruneAs(ctx, ledgerclient.Pruning{Before: issued.Add(time.Second)}, func(uint64) {})
+		return f.take(), err
+	})
+	var filed int
+	must(0, node.group.View(ctx, func(_ context.Context, db pebble.Reader) error {
+		return tableFiled.each(db, tableFiled.key(), func(_, value []byte) error {
+			filed += len(value)
+			return nil
+		})
+	}))
+	if !errors.Is(err, errOvertaken) || filed > 0 {
+		t.Errorf("the round returned %v, and filed %d bytes of pruned records", err, filed)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/lanternfeed/ebb/internal/base/wait"
 	"github.com/lanternfeed/ebb/internal/quorum"
@@ -27,7 +28,13 @@ const (
 )
 
 // upkeep is the state of the leader's work in the background.
-type upkeep struct{ hourly, fine tallying }
+type upkeep struct {
+	hourly, fine tallying
+	// dooming is held whole while the first step of a prune is proposed, and shared by the steps that must come before one.
+	dooming *semaphore.Weighted
+}
+
+const doomingWhole = 64
 
 func (u *upkeep) of(g grain) *tallying {
 	if g == fine {
@@ -105,6 +112,7 @@ func (s service) tallyRound(ctx context.Context, g grain, to uint64) (written ui
 	if u.levels == nil || len(u.levels) > maxTallySize {
 		u.levels = uplift.Levels{}
 	}
+	propose := s.untilPrune()
 	written, err = s.proposeFromView(ctx, func(ctx context.Context, db pebble.Reader) ([][]byte, error) {
 		if busy, err := wantsFine(db, s.cfg.layout, s.surelyNow()); err != nil || g == fine && !busy {
 			_, tallied, _ := s.machine.thinnedAndTallied()
@@ -116,7 +124,7 @@ func (s service) tallyRound(ctx context.Context, g grain, to uint64) (written ui
 		t, err := newTallier(db, s.cfg.layout, u.levels)
 		if err == nil {
 			t.filing = &filing{propose: func(proposals [][]byte) error {
-				_, err := s.proposeSteps(ctx, proposals, optionalFloor)
+				_, err := s.proposeSteps(ctx, proposals, optionalFloor, propose)
 				return err
 			}}
 			t, err = t.round(ctx, g, to, s.surelyNow())
@@ -148,6 +156,7 @@ func (t *tallier) round(ctx context.Context, g grain, to uint64, now int64) (*ta
 // An index's entries are written only once, so resting would save none.
 func (s service) proposeFromView(ctx context.Context, steps func(context.Context, pebble.Reader) ([][]byte, error)) (written uint64, err error) {
 	var proposals [][]byte
+	propose := s.untilPrune()
 	err = s.group.View(ctx, func(ctx context.Context, db pebble.Reader) (err error) {
 		proposals, err = steps(ctx, db)
 		return err
@@ -155,15 +164,32 @@ func (s service) proposeFromView(ctx context.Context, steps func(context.Context
 	if err != nil {
 		return 0, err
 	}
-	return s.proposeSteps(ctx, proposals, optionalFloor)
+	return s.proposeSteps(ctx, proposals, optionalFloor, propose)
 }
 
-func (s service) proposeSteps(ctx context.Context, proposals [][]byte, least floor) (written uint64, err error) {
+type proposeStep func(ctx context.Context, proposal []byte) error
+
+// untilPrune proposes steps until the next prune begins. Later ones would put back some of what it has deleted.
+func (s service) untilPrune() proposeStep {
+	doomed := s.machine.doomedBefore()
+	return func(ctx context.Context, proposal []byte) error {
+		if err := s.upkeep.dooming.Acquire(ctx, 1); err != nil {
+			return s.unavailable(err)
+		}
+		defer s.upkeep.dooming.Release(1)
+		if s.machine.doomedBefore() != doomed {
+			return errOvertaken
+		}
+		return s.proposeTallyStep(ctx, proposal)
+	}
+}
+
+func (s service) proposeSteps(ctx context.Context, proposals [][]byte, least floor, propose proposeStep) (written uint64, err error) {
 	for i := 0; i < len(proposals) && err == nil; i++ {
 		if err := s.disk.claim(ctx, len(proposals[i]), least); err != nil {
 			return written, err
 		}
-		if err = s.proposeTallyStep(ctx, proposals[i]); isTallyStep(proposals[i][proposalHead:]) {
+		if err = propose(ctx, proposals[i]); isTallyStep(proposals[i][proposalHead:]) {
 			written += uint64(len(proposals[i]))
 		}
 	}
