@@ -13,4 +13,4 @@ The sweeper also compacts the tallies and indexes that a prune has deleted, whic
 
 **Wrong guess:** that the way in which tallies give way to records was to blame. That was [another bug](bug-shed-before-prune-raises-its-floor.md).
 
-**Left:** what the four tables held was not traced.
+**Left:** what the four tables held was not traced. It was probably [outcomes that were filed late](bug-round-files-pruned-outcomes.md).
