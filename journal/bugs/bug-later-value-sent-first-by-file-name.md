@@ -8,7 +8,7 @@
 
 **Fix:** Both clients order files by their last modification again, and put that time back after they strike out lines.
 
-**Limits, from the code:** The time is not put back if the sender ends just then, or does not own the file. A running process knows only the values that were saved before it began, so for later files the order is all it has. Two such senders at once, or a ledger that returns between two files, can upset it.
+**Limits, from the code:** The time is not put back if the sender ends just then, or does not own the file. That order was [not enough](bug-later-value-sent-first-by-file-time.md).
 
 **Rejected:** Learning each new file's values at every pass. It would have every worker read and keep the others' backlogs during an outage.
 

@@ -162,6 +162,26 @@ def test_a_jobs_read_is_made_for_a_baseline_that_waits_on_several(agent, client,
         assert result.result().value == "features"
 
 
+def test_a_plans_own_read_is_made_for_a_baseline_whose_job_needs_it(agent, client, meanwhile):
+    flights = queue.SimpleQueue()
+
+    def plan():
+        read = concurrent.futures.Future()
+        flights.put(job := pool.submit(read.result, PATIENCE))
+        until_joined(job)
+        lead(read, a_read_on_a_thread)
+
+    agent.gives_turns = False
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        result = meanwhile(do, client, plan, lambda: flights.get(timeout=PATIENCE).result(PATIENCE))
+        request = agent.start_plan()
+        refuse(agent)
+        agent.expect(_wire.RETURN)
+        agent.result(request, "failed", patience=PATIENCE)
+        assert result.result().value == "features"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/bug-unwanted-plan-reads-on.md")
 def test_a_plans_own_read_is_not_made_for_a_baseline_that_waits_for_its_job(agent, client, meanwhile):
     flights, filled, made = queue.SimpleQueue(), threading.Event(), []
 

@@ -205,6 +205,24 @@ def test_files_go_in_the_order_of_their_last_records_also_once_one_is_partly_sen
     assert [Path(path).name for path in _folder.Folder().files()] == ["2-d.outcomes", "1-d.outcomes"]
 
 
+@pytest.mark.parametrize("began", [True, False], ids=["one was there at the start", "both are new"])
+def test_a_running_process_sends_the_first_value_in_files_that_others_leave(spool, began):
+    first, later = spool / "1-d.outcomes", spool / "2-d.outcomes"
+    save(first, [])
+    if not began:
+        first.unlink()
+    leftovers, sent = _leftovers.Leftovers(_folder.Folder()), []
+    leftovers.learn()
+    for path, line, last_record in (
+        (first, b'1 {"token":"t","outcome":1}', 4),
+        (later, b'2 {"token":"t","outcome":2}', 3),
+    ):
+        path.write_bytes(line + b"\n")
+        os.utime(path, (last_record, last_record))
+    assert leftovers.send(lambda batch: not sent.extend(leftovers.first_value(each).value for each in batch))
+    assert sent == [b"1", b"1"]
+
+
 def test_background_threads_import_nothing_so_a_fork_finds_no_module_locked(ledger):
     code = """if True:
         import ebb, sys, threading

@@ -36,12 +36,6 @@ def _mark(condition: object, blocked: Collection[set[int]]) -> None:
         condition.__class__ = _PlansCondition
 
 
-def note_job(job: "Future[Any]") -> None:
-    """Only an executor's thread can end a job, so whoever waits for it needs none of the plan's own reads."""
-    if scope := current.get():
-        _mark(getattr(job, "_condition", None), [in_hand.get(scope.hand).blocked_on_jobs])
-
-
 def note_waiter(waiter: Any, jobs: "Collection[Future[Any]]") -> None:
     """`wait` and `as_completed` block on an event of their own, in place of the futures."""
     blocked = [each for job in jobs for each in getattr(job._condition, "blocked", ()) if not job.done()]

@@ -22,7 +22,6 @@ class Hand:
         self.asked = False  # whether a plan has asked how the task ended, which it may do without ever waiting
         self.shielded = self.has_callback = self.joined_by_baseline = self.began_in_time = False
         self.blocked_baselines: set[int] = set()  # their threads, each waiting on a future or event that this has made
-        self.blocked_on_jobs: set[int] = set()  # the same, for the futures of its executors' jobs
         self.open_steps = 0
         self.other_waits = 0  # how often the task has waited for what is neither a step nor a task of a plan
         self._makers_other_waits = self._maker.other_waits if self._maker else 0
@@ -39,13 +38,9 @@ class Hand:
     def take(self, answers: Iterable[int]) -> None:
         if self._is_borrowed() or not (answers := tuple(answers)):
             return
-        if self._is_at_home() or not _jobs.hold(self, answers):
-            self.answers.update(answers)
-
-    def _is_at_home(self) -> bool:
-        """Reports whether the present work is on the plan's own loop or thread, and so is no executor's job."""
         on_own_loop = self._loop is not None and self._loop is asyncio._get_running_loop()
-        return on_own_loop or threading.get_ident() in self._threads
+        if on_own_loop or threading.get_ident() in self._threads or not _jobs.hold(self, answers):
+            self.answers.update(answers)
 
     def _is_borrowed(self) -> bool:
         """Reports whether Ebb did not make the present task, which has this hand only by a copy of the context."""
@@ -70,8 +65,7 @@ class Hand:
     def may_be_shared(self) -> bool:
         """Reports whether the present work's result can leave the plan, so that baseline may come to wait for it."""
         leaves = any(hand.shielded or hand._answers_by_another_way() for hand in self._with_makers())
-        blocked = self.blocked_baselines or (self.blocked_on_jobs and not self._is_at_home())
-        return leaves or bool(blocked) or self.baseline_waits() or self._is_borrowed()
+        return leaves or bool(self.blocked_baselines) or self.baseline_waits() or self._is_borrowed()
 
     def may_be_a_batcher(self) -> bool:
         """Reports whether baseline may get the present work's results unseen. It awaits a shielded task."""

@@ -47,7 +47,6 @@ def _watch_submissions() -> None:
     @functools.wraps(earlier)
     def submit(self: ThreadPoolExecutor, code: Callable[..., Any], /, *args: Any, **options: Any) -> "Future[Any]":
         job = earlier(self, code, *args, **options)
-        _flights.note_job(job)
         if _may_make_steps(code, args, options):
             _need_job(job)
         return job

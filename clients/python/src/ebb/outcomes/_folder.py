@@ -71,6 +71,9 @@ class File:
             return False
         return True
 
+    def size(self) -> int:
+        return os.fstat(self._fd).st_size
+
     def read(self) -> bytes:
         with open(self._fd, "rb", buffering=0, closefd=False) as file:
             return file.readall()

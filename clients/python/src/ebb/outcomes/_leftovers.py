@@ -19,7 +19,7 @@ _MOST_KNOWN = 100 * BATCH
 class Leftovers:
     def __init__(self, folder: Folder) -> None:
         self._folder = folder
-        self._earlier_files: set[str] = set()  # were there when this process began
+        self._learned: dict[str, int] = {}  # the size of each file when it was read
         self._earliest: dict[bytes, Outcome] = {}  # of their values
         self.known = threading.Event()
         self._tried, self._hurried = threading.Event(), threading.Event()
@@ -39,19 +39,30 @@ class Leftovers:
         return known if known.microseconds <= outcome.microseconds else outcome
 
     def learn(self) -> None:
+        """Reads every file that is there when this process begins."""
         for path in self._files():
-            self._earlier_files.add(path)
             with contextlib.suppress(OSError), contextlib.closing(File(path)) as file:  # `send` reports errors.
-                for _, outcome in itertools.islice(parse(file.read()), _MOST_KNOWN - len(self._earliest)):
-                    self._earliest[outcome.key] = self.first_value(outcome)
-            if len(self._earliest) == _MOST_KNOWN:
-                break
+                self._learn_file(file)
         self.known.set()
+
+    def _learn_new(self, paths: list[str]) -> None:
+        """Reads what others have left since. Files overlap in time, so no order of sending them would do."""
+        for path in paths:
+            with contextlib.suppress(OSError), contextlib.closing(File(path)) as file:
+                if file.size() != self._learned.get(path) and file.claim():
+                    self._learn_file(file)
+
+    def _learn_file(self, file: File) -> None:
+        self._learned[file.path] = file.size()
+        if room := _MOST_KNOWN - len(self._earliest):
+            for _, outcome in itertools.islice(parse(file.read()), room):
+                self._earliest[outcome.key] = self.first_value(outcome)
 
     def send(self, send_whole: Callable[[list[Outcome]], bool]) -> bool:
         """Tries each file once, and reports whether none is left. One stays until the ledger has answered for all."""
         left = False
-        for path in (paths := self._files()):
+        self._learn_new(paths := self._files())
+        for path in paths:
             try:
                 with contextlib.closing(File(path)) as file:
                     left |= file.claim() and not self._send_file(file, send_whole)
@@ -59,7 +70,8 @@ class Leftovers:
                 pass
             except OSError as error:
                 log(logging.ERROR, "ebb: cannot send the outcomes in %s: %r", path, error)
-        if self._earlier_files.isdisjoint(paths):
+        self._learned = {path: self._learned[path] for path in paths if path in self._learned}
+        if not self._learned:
             self._earliest = {}
         self._tried.set()
         return not left

@@ -5,9 +5,9 @@ import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.Collections;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
@@ -23,8 +23,8 @@ final class Leftovers {
 
   private final SpoolFolder folder;
   private final Predicate<List<Outcome>> sendWhole;
-  /** The files that were there when this client began, and the earliest of their values. */
-  private final Set<Path> earlierFiles = new HashSet<>();
+  /** The size of each file when it was read, and the earliest of their values. */
+  private final Map<Path, Long> learned = new HashMap<>();
   private final Earliest earliest = new Earliest();
   private final CountDownLatch known = new CountDownLatch(1);
   private final CountDownLatch tried = new CountDownLatch(1);
@@ -93,21 +93,29 @@ final class Leftovers {
     }
   }
 
-  private void learn() {
-    for (Path path : files()) {
-      earlierFiles.add(path);
-      try (SpoolFile file = earliest.size() < Outcomes.MOST_WAITING ? SpoolFile.open(path) : null) {
-        if (file != null) {
-          for (List<SpoolFile.Line> batch = file.nextBatch(); !batch.isEmpty(); batch = file.nextBatch()) {
-            parse(batch).forEach(earliest::note);
-            moved = System.nanoTime();
-          }
-        }
-      } catch (IOException | OutOfMemoryError ignored) {
-        // Sending it reports that.
-      }
-    }
+  /** Reads every file that is there when this client begins. */
+  void learn() {
+    files().forEach(path -> learn(path, false));
     known.countDown();
+  }
+
+  private void learn(Path path, boolean onlyIfLeftOver) {
+    try (SpoolFile file = SpoolFile.open(path)) {
+      if (file == null || learned.getOrDefault(path, -1L) == file.size() || onlyIfLeftOver && !file.claim()) {
+        return;
+      }
+      learned.put(path, file.size());
+      while (earliest.size() < Outcomes.MOST_WAITING) {
+        List<SpoolFile.Line> batch = file.nextBatch();
+        if (batch.isEmpty()) {
+          return;
+        }
+        parse(batch).forEach(earliest::note);
+        moved = System.nanoTime();
+      }
+    } catch (IOException | OutOfMemoryError ignored) {
+      // Sending it reports that.
+    }
   }
 
   private static List<Outcome> parse(List<SpoolFile.Line> lines) {
@@ -126,9 +134,10 @@ final class Leftovers {
   }
 
   /** Tries each file once, and returns whether none is left. One stays until the ledger has answered for all of it. */
-  private boolean sendAll() throws InterruptedException {
+  boolean sendAll() throws InterruptedException {
     boolean left = false;
     List<Path> paths = files();
+    paths.forEach(path -> learn(path, true)); // Files overlap in time, so no order of sending them would do.
     for (Path path : paths) {
       try (SpoolFile file = SpoolFile.open(path)) {
         left |= file != null && file.claim() && !send(file);
@@ -138,7 +147,8 @@ final class Leftovers {
         Background.LOG.log(Level.ERROR, "ebb: cannot send the outcomes in {0}: {1}", path, error);
       }
     }
-    if (Collections.disjoint(earlierFiles, paths)) {
+    learned.keySet().retainAll(Set.copyOf(paths));
+    if (learned.isEmpty()) {
       earliest.clear();
     }
     return !left;

@@ -77,6 +77,10 @@ final class SpoolFile implements Closeable {
     return path;
   }
 
+  long size() throws IOException {
+    return channel.size();
+  }
+
   /** Returns whether the file is left over, and if so keeps other processes from sending it. */
   boolean claim() throws IOException {
     try {

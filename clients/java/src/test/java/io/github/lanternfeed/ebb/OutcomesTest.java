@@ -121,6 +121,19 @@ final class OutcomesTest {
     check(new SpoolFolder(folder, true).files(), List.of(brief, longLived));
   }
 
+  void testARunningProcessSendsTheFirstValueInFilesThatOthersLeave() throws Exception {
+    Path first = Files.writeString(folder.resolve("1-a.outcomes"), "");
+    Path later = folder.resolve("2-a.outcomes");
+    List<Outcome> sent = new CopyOnWriteArrayList<>();
+    Leftovers leftovers = new Leftovers(new SpoolFolder(folder, true), sent::addAll);
+    leftovers.learn();
+    Files.writeString(first, "1 {\"token\":\"t\",\"outcome\":1}\n");
+    Files.writeString(later, "2 {\"token\":\"t\",\"outcome\":2}\n");
+    Files.setLastModifiedTime(later, FileTime.fromMillis(3000));
+    check(leftovers.sendAll(), true);
+    check(sent.stream().map(leftovers::firstValue).map(Outcome::value).toList(), List.of("1", "1"));
+  }
+
   void testReadingSavedValuesIsNoStall() throws Exception {
     save("1-a.outcomes", 1);
     CompletableFuture<Boolean> answer = new CompletableFuture<>();
