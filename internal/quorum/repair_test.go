@@ -370,9 +370,14 @@ func TestALeaderWhoseLoopHangsNamesItsSuccessor(t *testing.T) {
 		view, _ := hung.node().Leadership()
 		return !view.IsSelf && view.Leader != hung.addr
 	})
-	c.eventually("it is shown as deposed", func() bool {
-		return must(c.admin().Members(c.ctx()))[slices.Index(c.hosts, hung)].State == "deposed"
+	var members []Member
+	c.eventually("its successor is shown", func() bool {
+		members = must(c.admin().Members(c.ctx()))
+		return slices.ContainsFunc(members, func(m Member) bool { return m.State == "leader" && m.Addr != hung.addr })
 	})
+	if m := members[slices.Index(c.hosts, hung)]; m.State != "deposed" {
+		t.Errorf("it is shown as %+v", m)
+	}
 }
 
 func fetchSpare(n *Node, lender *host, own *pb.QuorumIdentity, evenDamaged bool) (*pb.QuorumApplied, error) {

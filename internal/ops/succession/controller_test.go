@@ -116,10 +116,13 @@ func TestWithdrawalsAreNotImportedBesideALedgerNodeOfVersion04(t *testing.T) {
 	if got, err := job.FromCluster(ctx, from.Cluster); !errors.Is(err, errOldLedger) || got.Added > 0 {
 		t.Fatalf("a running cluster gave %+v, %v", got, err)
 	}
-	must(from.inService(ctx))
+	wantKey := token.Succeed(must(from.inService(ctx)).GetKey(), must(to.inService(ctx)).GetKey())
 	must(0, from.server.Close())
 	if _, err := job.FromFolder(ctx, from.dir); !errors.Is(err, errOldLedger) || must(to.inService(ctx)).GetControls().GetStop() == nil {
 		t.Errorf("a folder must bring its stop and then fail, and gave %v", err)
+	}
+	if !bytes.Equal(must(to.inService(ctx)).GetKey(), wantKey) {
+		t.Error("the failed import has left the users' hashes behind, and a later one may find other users here")
 	}
 	job.Into = to.Cluster
 	if must(job.FromFolder(ctx, from.dir)); len(must(to.inService(ctx)).GetWithdrawals()) != 1 {

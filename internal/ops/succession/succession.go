@@ -201,9 +201,8 @@ func (i Import) inherit(ctx context.Context, source *pb.Bequest, result *Result)
 			err = change(c.Number, &pb.ChangeRequest{Kind: c.Kind, Plan: c.Plan, Zone: c.Zone, Limit: c.Limit, Why: "imported"})
 		}
 	}
-	var userKey []byte
-	if hasNoUsers(target, result) {
-		userKey = source.GetKey()
+	if err == nil && hasNoUsers(target, result) { // This goes before any refusal, since the target may have users by the next try.
+		err = to.Inherit(ctx, &pb.InheritRequest{UserKey: source.GetKey()})
 	}
 	if err == nil && i.Into.ledger != nil && withdraws(source) { // Its own ledger may come later, or never.
 		if err = i.Into.keepsWithdrawals(ctx); err == nil {
@@ -211,7 +210,7 @@ func (i Import) inherit(ctx context.Context, source *pb.Bequest, result *Result)
 		}
 	}
 	if result.Withdrawals = len(source.GetWithdrawals()); err == nil {
-		err = to.Inherit(ctx, &pb.InheritRequest{Withdrawals: source.GetWithdrawals(), Costs: source.GetCosts(), Belongings: source.GetBelongings(), UserKey: userKey})
+		err = to.Inherit(ctx, &pb.InheritRequest{Withdrawals: source.GetWithdrawals(), Costs: source.GetCosts(), Belongings: source.GetBelongings()})
 	}
 	takes, refusal := i.takesConfig(source.GetConfig(), target.GetConfig())
 	if err = errors.Join(err, refusal); err == nil && takes {

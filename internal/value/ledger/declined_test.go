@@ -49,9 +49,11 @@ func TestALedgerThatIsRebuiltAcquitsNoPlanOnTheRecordsThatItHasLeft(t *testing.T
 	if c.acquits() {
 		t.Error("the earlier trial would end a withdrawal")
 	}
-	eventually(t, "an estimate writes nothing to the ledger", func() bool { // The leader's chores write too.
+	eventually(t, "ten estimates in a row write nothing to the ledger", func() bool { // The leader's chores write too.
 		info := c.hosts[survivor].node.machine.meta.Load()
-		c.acquits()
+		for range 10 {
+			c.acquits()
+		}
 		return c.hosts[survivor].node.machine.meta.Load() == info
 	})
 }

@@ -1,0 +1,13 @@
+# A refused import took the estimates and not the users' hashes
+
+**Found by:** A tester, which is a model.
+
+**How it showed:** `ebb import --folder` was refused beside a ledger node of 0.4, and the target then served until the import was repeated. The hashes of 740 of 740 returning users changed.
+
+**Cause:** [The new refusal](bug-import-in-upgrade-lifts-withdrawal.md) came between the estimates and the key. By the next try the target had users of its own, and rightly kept its key.
+
+**Fix:** The key goes in a call of its own, before the refusal. That costs an import one more write.
+
+**Not traced:** With no traffic between the tries, two of three runs had about 12% of hashes changed, in one of them only in the first half second. A relay may have had the old key.
+
+**Test:** `TestWithdrawalsAreNotImportedBesideALedgerNodeOfVersion04`.
