@@ -183,4 +183,5 @@ One file for each design decision: the problem, what was tried, and what failed.
 - [What the checker trusts, and how runs are recorded](what-the-checker-trusts.md)
 - [The fault check, midway through 0.4](fault-check-during-0.4.md)
 - [The last check of 0.4, and what was left out](last-check-of-0.4.md)
-- [The outside cases of earlier releases, during 0.5](older-cases-during-0.5.md)
+- [The last check of 0.5](last-check-of-0.5.md)
+- [The outside cases, during 0.5](older-cases-during-0.5.md)
