@@ -36,12 +36,12 @@ func Store(store string, baseline, forPlans redis.UniversalClient) {
 	entry := &tap{func(ctx context.Context, at *link, cmds []redis.Cmder) error { return at.next(ctx, cmds) }}
 	forPlans.AddHook(entry)
 	if single, ok := forPlans.(*redis.Client); ok {
-		withholdAfterHandshake(single)
+		watchConnections(single)
 	}
 	if _, isRing := forPlans.(*redis.Ring); isRing {
 		eachShard(forPlans, checkAtShard)
 	}
-	eachShard(forPlans, withholdAfterHandshake)
+	eachShard(forPlans, watchConnections)
 	r.bare = entry.find(forPlans)
 
 	r.head = &tap{r.route}

@@ -6,9 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/redis/go-redis/v9"
-
-	"github.com/lanternfeed/ebb/ebbredis"
 	"github.com/lanternfeed/ebb/internal/base/knownbug"
 )
 
@@ -28,26 +25,23 @@ func TestAFailedReceiveOnAnOpenSubscriptionFailsThePlan(t *testing.T) {
 	knownbug.Shows(t, res.Value == "partial", "go-redis calls no hook for a subscription that is already open")
 }
 
-// detachedReadLosing returns the error of a detached STRLEN, where the plans' connections break once they have sent the named command.
-func detachedReadLosing(t *testing.T, command string) error {
+func TestADetachedScriptWhoseAnswerThePlansClientLosesIsAnswered(t *testing.T) {
 	server, _ := startRedis(t)
-	rdb := closing(t, redis.NewClient(&redis.Options{Network: "unix", Addr: server.Options().Addr}))
-	ebbredis.Store("features", rdb, closing(t, redis.NewClient(&redis.Options{Addr: "replica:1", Dialer: func(ctx context.Context, _, _ string) (net.Conn, error) {
-		conn, err := new(net.Dialer).DialContext(ctx, "unix", server.Options().Addr)
-		return &losesAnswers{Conn: conn, of: command}, err
-	}})))
-	got := make(chan error, 1)
-	do(t.Context(), t, base, func(ctx context.Context) string {
-		got <- rdb.StrLen(context.WithoutCancel(ctx), "k").Err()
-		return ""
+	rdb := withPlansOn(t, server, losing(server, "eval"))
+	err := detached(t, func(ctx context.Context) error { return rdb.Eval(ctx, "return 1", nil).Err() })
+	knownbug.Shows(t, err != nil, "a command that may have written is not sent again")
+}
+
+func TestADetachedReadIsAnsweredInTimeThoughThePlansServerHangs(t *testing.T) {
+	server, _ := startRedis(t)
+	rdb := withPlansOn(t, server, func(context.Context, string, string) (net.Conn, error) {
+		unread, _ := net.Pipe()
+		return unread, nil
 	})
-	return <-got
-}
-
-func TestADetachedReadWhoseAnswerThePlansClientLosesIsAnswered(t *testing.T) {
-	knownbug.Shows(t, detachedReadLosing(t, "strlen") != nil, "a command that may have been run is not sent again, and Ebb cannot tell a read from a write")
-}
-
-func TestADetachedReadWhoseHandshakeFailsIsAnswered(t *testing.T) {
-	knownbug.Shows(t, detachedReadLosing(t, "hello") != nil, "a connection that ends in its handshake gives the error of one that loses an answer")
+	err := detached(t, func(ctx context.Context) error {
+		ctx, cancel := context.WithTimeout(ctx, 20*time.Millisecond)
+		defer cancel()
+		return rdb.Get(ctx, "k").Err()
+	})
+	knownbug.Shows(t, err != nil, "the plans' client uses up the read's timeout")
 }

@@ -92,11 +92,9 @@ func (r *reader) exchange(ctx context.Context, cmds []redis.Cmder, p *passage, o
 	if len(cmds) == 1 { // go-redis would do this only after its hooks.
 		cmds[0].SetErr(answer)
 	}
-	// Only a read with limits of its own may be detached. The failure of any other must reach the store's dispatcher first.
-	if timeout, detached := client.OwnLimits(p.plan); detached || !timeout.IsZero() {
-		if again, why := unrun(cmds); why != nil {
-			// Trespassing ends the plan, after which the store's dispatcher hears of no failure.
-			_ = client.Read(p.plan, r.store, func() error { return why })
+	if failureOf(answer, cmds) != nil && mayBeAwaited(p.plan) {
+		if again, why := repeatable(cmds); why != nil {
+			client.ReadFailed(p.plan, r.store) // Trespassing ends the plan, after which the read looks cut short.
 			failAll(again, nil)
 			if answer = p.trespass(ctx, why, onBaselines, again); len(cmds) == 1 {
 				cmds[0].SetErr(answer)
@@ -112,6 +110,12 @@ func (r *reader) exchange(ctx context.Context, cmds []redis.Cmder, p *passage, o
 		p.failed.CompareAndSwap(nil, &err)
 	}
 	return answer
+}
+
+// mayBeAwaited reports whether baseline may still be waiting for a plan's read. Only one with limits of its own may be detached.
+func mayBeAwaited(read context.Context) bool {
+	timeout, detached := client.OwnLimits(read)
+	return read.Err() == nil && (timeout.IsZero() && detached || time.Now().Before(timeout))
 }
 
 // failureOf looks at each command too, since a pipeline returns only its first error.

@@ -2,6 +2,8 @@ package ebbredis_test
 
 import (
 	"context"
+	"crypto/x509"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -139,5 +141,113 @@ func TestADetachedTransactionThatAReplicaAbortsGoesToBaselinesOnce(t *testing.T)
 	})
 	if err, ran := <-got, primary.Get(t.Context(), "n").Val(); err != nil || ran != "1" || res.Value != "base" {
 		t.Errorf("got %v, from a command that ran %q times, and the reply %q", err, ran, res.Value)
+	}
+}
+
+type dialer = func(ctx context.Context, network, addr string) (net.Conn, error)
+
+func dialing(server *redis.Client) dialer {
+	return func(ctx context.Context, _, _ string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "unix", server.Options().Addr)
+	}
+}
+
+// losing dials connections that break once they have sent the named command.
+func losing(server *redis.Client, command string) dialer {
+	return func(ctx context.Context, _, _ string) (net.Conn, error) {
+		conn, err := dialing(server)(ctx, "", "")
+		return &losesAnswers{Conn: conn, of: command}, err
+	}
+}
+
+// withPlansOn returns a client of server, whose plans' client dials in its own way and tries each command once.
+func withPlansOn(t *testing.T, server *redis.Client, dial dialer) *redis.Client {
+	rdb := redis.NewClient(&redis.Options{Network: "unix", Addr: server.Options().Addr})
+	ebbredis.Store("features", closing(t, rdb), closing(t, redis.NewClient(&redis.Options{
+		Addr: "replica:1", Dialer: dial, MaxRetries: -1, DialerRetries: 1, ContextTimeoutEnabled: true,
+	})))
+	return rdb
+}
+
+// detached returns the error of a plan's detached work, which must fail that plan.
+func detached(t *testing.T, work func(context.Context) error) error {
+	t.Helper()
+	got := make(chan error, 1)
+	if res := do(t.Context(), t, base, func(ctx context.Context) string {
+		got <- work(context.WithoutCancel(ctx))
+		return "plan"
+	}); res.Value != "base" {
+		t.Errorf("the reply is %q", res.Value)
+	}
+	return <-got
+}
+
+func TestADetachedReadWhoseAnswerThePlansClientLosesIsAnswered(t *testing.T) {
+	server, _ := startRedis(t)
+	for name, on := range map[string]func(*redis.Client) redis.Cmdable{
+		"a command":     func(c *redis.Client) redis.Cmdable { return c },
+		"a pipeline":    func(c *redis.Client) redis.Cmdable { return c.Pipeline() },
+		"a transaction": func(c *redis.Client) redis.Cmdable { return c.TxPipeline() },
+	} {
+		on := on(withPlansOn(t, server, losing(server, "strlen")))
+		var length *redis.IntCmd
+		err := detached(t, func(ctx context.Context) error {
+			length = on.StrLen(ctx, "k")
+			if pipe, ok := on.(redis.Pipeliner); ok {
+				_, err := pipe.Exec(ctx)
+				return err
+			}
+			return length.Err()
+		})
+		if err != nil || length.Val() != 1 {
+			t.Errorf("%s: got %v and %v", name, length, err)
+		}
+	}
+}
+
+func TestADetachedPipelineThatMayHaveWrittenIsNotSentAgain(t *testing.T) {
+	server, _ := startRedis(t)
+	pipe := withPlansOn(t, server, losing(server, "strlen")).Pipeline()
+	err := detached(t, func(ctx context.Context) error {
+		pipe.StrLen(ctx, "k")
+		return incrIn(ctx, pipe, "n").Err()
+	})
+	if ran := server.Get(t.Context(), "n").Val(); err == nil || ran != "1" {
+		t.Errorf("got %v, from a command that ran %q times", err, ran)
+	}
+}
+
+func TestADetachedReadWhoseHandshakeFailsIsAnswered(t *testing.T) {
+	server, _ := startRedis(t)
+	barred, _ := startRedis(t)
+	if err := barred.Do(t.Context(), "acl", "setuser", "default", "-incr", "-strlen").Err(); err != nil {
+		t.Fatal(err)
+	}
+	for name, dial := range map[string]dialer{
+		"cut off at once":       losing(server, "hello"),
+		"cut off at its end":    losing(server, "setinfo"),
+		"an untrusted server":   func(context.Context, string, string) (net.Conn, error) { return nil, x509.UnknownAuthorityError{} },
+		"a user with no rights": dialing(barred),
+	} {
+		rdb := withPlansOn(t, server, dial)
+		err := detached(t, func(ctx context.Context) error { return rdb.StrLen(ctx, "k").Err() })
+		for _, pipe := range []redis.Pipeliner{rdb.Pipeline(), rdb.TxPipeline()} {
+			err = errors.Join(err, detached(t, func(ctx context.Context) error { return incrIn(ctx, pipe, name).Err() }))
+		}
+		err = errors.Join(err, detached(t, func(ctx context.Context) error { return rdb.Incr(ctx, name).Err() }))
+		if ran := server.Get(t.Context(), name).Val(); err != nil || ran != "3" {
+			t.Errorf("%s: got %v, from three commands that ran %q times", name, err, ran)
+		}
+	}
+}
+
+func TestADetachedScriptThatAnswersLikeARefusalRunsOnce(t *testing.T) {
+	server, _ := startRedis(t)
+	rdb := withPlansOn(t, server, dialing(server))
+	err := detached(t, func(ctx context.Context) error {
+		return rdb.Eval(ctx, "redis.call('incr', KEYS[1]) return redis.error_reply('BUSY with another holder')", []string{"n"}).Err()
+	})
+	if ran := server.Get(t.Context(), "n").Val(); err == nil || ran != "1" {
+		t.Errorf("got %v, from a script that ran %q times", err, ran)
 	}
 }

@@ -43,7 +43,7 @@ func TimedRead(ctx context.Context, store string, read func() (time.Duration, er
 		return s.trackRead(ctx, func() error { return nil }, untimed, untimed)
 	}
 	a, plan := s.attempt, s.attempt.place.Plan
-	stage := slices.IndexFunc(plan.Stages, func(st choose.Stage) bool { return st.Kind == choose.Store && spelling.Same(st.Pool, store) })
+	stage := stageOn(plan, store)
 	if stage < 0 {
 		return extra.Trespass(ctx, fmt.Errorf("ebb: plan %q has no stage on a store %q in the configuration", plan.Name, store), untimed)
 	}
@@ -55,6 +55,19 @@ func TimedRead(ctx context.Context, store string, read func() (time.Duration, er
 		}
 		return err
 	})
+}
+
+// ReadFailed is for a read that is about to end its own plan. Called from within Read, it tells the dispatcher that the store has failed.
+func ReadFailed(ctx context.Context, store string) {
+	if s := scopeOf(ctx); s != nil {
+		a := s.attempt
+		a.step(func(mono.Time) { a.sendLocked(a.place.FailRead(stageOn(a.place.Plan, store))) })
+	}
+}
+
+// stageOn is negative if the plan has no stage on the store.
+func stageOn(plan *choose.Plan, store string) int {
+	return slices.IndexFunc(plan.Stages, func(st choose.Stage) bool { return st.Kind == choose.Store && spelling.Same(st.Pool, store) })
 }
 
 // awaitTurn returns nil once the plan may read a stage's store. After an error the plan must end.

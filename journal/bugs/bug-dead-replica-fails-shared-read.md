@@ -12,6 +12,6 @@
 
 **Cost:** If both clients are down, a detached read waits for each in turn.
 
-**What remains:** A shared read first waits through the second client's retries, or for its timeout if the replica hangs. And it keeps an error after which the command may have been run, such as a lost answer or a timeout, since Ebb cannot tell a read from a write. The same goes for a pipeline of which a replica refuses only some commands. `TestADetachedReadWhoseAnswerThePlansClientLosesIsAnswered` is expected to fail. A list of commands that only read would cover most of this, and was not tried.
+**What remains:** A shared read first waits through the second client's retries, or for its timeout if the replica hangs. And it keeps an error after which the command may have been run, such as a lost answer or a timeout, since Ebb cannot tell a read from a write. The same goes for a pipeline of which a replica refuses only some commands. [A later fix](bug-shared-read-keeps-lost-answer.md) covers the commands that only read.
 
 The fix left [three gaps](bug-unrun-read-keeps-plans-error.md), and at first [hid failures from the store's limit](bug-failed-redis-read-not-reported.md).

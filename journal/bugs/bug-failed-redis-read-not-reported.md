@@ -9,3 +9,8 @@
 **Fix:** The failure is reported first.
 
 **Test:** `TestAFailedRedisReadWithItsOwnTimeoutIsReportedToTheDispatcher` in `internal/client`.
+
+## The report was itself a read
+
+That fix reported through a second `Read`, which asked for a turn again. A plan that had ended gets none, so a detached read that failed after its plan's end was not reported. A model found that by reading.
+`client.ReadFailed` now reports within the read's own turn. `TestADetachedRedisReadThatFailsAfterItsPlanHasEndedIsReportedToo` shows it.

@@ -10,4 +10,4 @@
 
 **Tests:** `TestADetachedTransactionThatAReplicaAbortsGoesToBaselinesOnce` and `TestADetachedReadThatALaneCannotSendIsSentOnBaselinesConnection`.
 
-**What remains:** The proxy. `TestADetachedReadWhoseHandshakeFailsIsAnswered` is expected to fail. By reading, so do `NOPERM`, `BUSY`, `CLUSTERDOWN`, a failed TLS handshake, and a refused transaction on a Ring or cluster, where each shard has its own `EXEC`. No fix was tried. It would have to learn, for each command and each try, whether it was written, and a mistake would run a write twice.
+**What remained:** The proxy, `NOPERM`, `BUSY`, `CLUSTERDOWN` and a failed TLS handshake, which were [fixed later](bug-shared-read-keeps-lost-answer.md).

@@ -1,0 +1,3 @@
+package ebbredis
+
+var ReadCommands = readCommands
