@@ -16,7 +16,11 @@ func TestAJobsWaitsAreNoPartOfASlice(t *testing.T) {
 				t.Errorf("%s, the job is in a slice: %v", when, got)
 			}
 		}
-		call := func() error { expect("in a call", false); return nil }
+		call := func() error {
+			expect("in a call", false)
+			defer expect("after a call has yielded, as it does to encode a large message", false)
+			return Yield(ctx)
+		}
 		g.Waiting(ctx, func() {
 			expect("in Waiting", false)
 			_ = extra.Track(ctx, call)

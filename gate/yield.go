@@ -117,9 +117,13 @@ func (j *job) awaitCore(ctx context.Context) error {
 	return extra.Interrupted(ctx)
 }
 
+// beginSlice does nothing while the job waits for a call, since that slice would last as long as the wait.
 func (j *job) beginSlice() {
-	if !j.g.host.Unsliced && !j.returned.Load() {
-		j.sliceStart.Store(int64(mono.Now()))
+	if j.g.host.Unsliced || j.returned.Load() || j.waits.Load() > 0 {
+		return
+	}
+	if j.sliceStart.Store(int64(mono.Now())); j.waits.Load() > 0 { // One began meanwhile.
+		j.sliceStart.Store(0)
 	}
 }
 
