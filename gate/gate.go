@@ -81,9 +81,11 @@ type Gate struct {
 	lastLane uint64
 	jobs     map[sched.Key]*job
 	expires  mono.Time
-	given    float64 // as cpusGiven last returned
-	leaving  bool    // changed under life too
+	size     size
+	leaving  bool // changed under life too
 	off      bool
+	// opportunistic is as the last lease said.
+	opportunistic bool
 
 	life    sync.Mutex // guards session and shut; taken before mu
 	session *peer.GateSession
@@ -104,9 +106,9 @@ func New(cfg Config) (*Gate, error) {
 	}
 	cfg.Pool, cfg.Cell = spelling.Key(cfg.Pool), spelling.Key(cfg.Cell)
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
-	procs, quota := runtime.GOMAXPROCS(0), ownCPUs()
+	procs, has := runtime.GOMAXPROCS(0), ownCPUs()
 	g := &Gate{
-		cfg: cfg, host: cfg.host(rand.Uint64(), usable(procs), quota), given: quota,
+		cfg: cfg, host: cfg.host(rand.Uint64(), usable(procs), has.given), size: cfg.size(usable(procs), has),
 		addr: cmp.Or(cfg.Advertise, listener.Addr().String()), meter: meter.NewGate(),
 		wake: wait.NewSignal(), closed: make(chan struct{}), timer: time.NewTimer(0), sleep: time.Sleep,
 		lanes: map[uint64]*dispatcher{}, jobs: map[sched.Key]*job{},
@@ -124,7 +126,7 @@ func New(cfg Config) (*Gate, error) {
 		g.slots = admission.New(cfg.Slots, nil)
 	}
 	if g.host.KeepFree == g.host.Cores {
-		cfg.Logger.Warn("ebb gate: the CPU quota is too small for extra work beside baseline", "cpus", quota, "least", leastQuota)
+		cfg.Logger.Warn("ebb gate: the CPU quota is too small for extra work beside baseline", "cpus", has.given, "least", leastQuota)
 	}
 	// On one core, collecting makes slices long, and the scheduler sees that by itself.
 	if procs > 1 && cfg.Cores != 1 && !g.host.Unsliced {
@@ -206,7 +208,7 @@ func (g *Gate) runsAnyPlan() bool { return g.cfg.RunningAnyPlan != nil && g.cfg.
 
 func (g *Gate) granted(grant lease.Grant) {
 	g.step(func(now mono.Time) {
-		g.expires = grant.Expires
+		g.expires, g.opportunistic = grant.Expires, grant.Opportunistic
 		g.sched.Grant(now, grant)
 	})
 }
@@ -250,6 +252,7 @@ func (g *Gate) stepLocked(f func(now mono.Time)) {
 	changes := g.load.Changes()
 	now := mono.Now()
 	f(now)
+	g.fitLocked(now)
 	g.quiet.Store(g.sched.Quiet())
 	g.held.Store(int32(g.sched.Jobs()))
 	g.shared.Store(g.sched.ServesBaseline())

@@ -2,6 +2,7 @@ package gate
 
 import (
 	"fmt"
+	"log/slog"
 	"math"
 	"os"
 	"runtime"
@@ -10,8 +11,9 @@ import (
 	"testing/fstest"
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/base/knownbug"
+	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/base/owncpu"
+	"github.com/lanternfeed/ebb/internal/control/lease"
 )
 
 func TestOnlyTheProcesssOwnCoresAndThreadsAreCounted(t *testing.T) {
@@ -100,7 +102,28 @@ func TestAReplicaThatRequestsUnderOneCPUHasTheCoresOfItsLimit(t *testing.T) {
 		"sys/fs/cgroup/cpu.weight": {Data: []byte("20\n")},
 		"sys/fs/cgroup/cpu.max":    {Data: []byte("400000 100000\n")},
 	}
-	knownbug.Shows(t, new(Config).host(0, 64, cpusGiven(root, true)).Cores < 4, "the scheduler can keep only one core free, so a host that must keep all has one")
+	g, err := New(Config{Pool: "p", Logger: slog.New(slog.DiscardHandler)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	_ = g.Close() // It would follow this machine's own quota.
+	g.resize(64, cpusIn(root, true))
+	expect := func(when string, cores, besideBaseline int) {
+		t.Helper()
+		g.step(g.sched.Advance)
+		if got := g.cores(); got != cores || g.sched.Shared() != besideBaseline {
+			t.Errorf("%s, it has %d cores, and %d beside baseline", when, got, g.sched.Shared())
+		}
+	}
+	g.granted(lease.Grant{Expires: mono.Now().Add(time.Hour), Share: 1})
+	expect("in a reserved pool", 1, 0)
+	g.granted(lease.Grant{Expires: mono.Now().Add(time.Hour), Share: 1, Opportunistic: true})
+	expect("as a replica", 4, 3)
+	g.load.Begin(mono.Now())
+	expect("during a baseline call", 1, 0)
+	g.load.End(mono.Now())
+	time.Sleep(time.Microsecond) // The scheduler reads the load only once its clock has moved.
+	expect("after that call", 1, 0)
 }
 
 func BenchmarkReadMachine(b *testing.B) {

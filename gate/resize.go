@@ -1,18 +1,31 @@
 package gate
 
 import (
+	"io/fs"
+	"math"
 	"os"
 	"runtime"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/base/owncpu"
+	"github.com/lanternfeed/ebb/internal/host/sched"
 )
 
 // resizeEvery is how often a gate looks for a change to its quota, as the runtime does.
 const resizeEvery = time.Second
 
-func ownCPUs() float64 {
-	return cpusGiven(os.DirFS("/"), os.Getenv("KUBERNETES_SERVICE_HOST") != "")
+// cpus is what a process may use: given as in cpusGiven, and alone where it has no baseline to protect.
+type cpus struct{ given, alone float64 }
+
+func ownCPUs() cpus { return cpusIn(os.DirFS("/"), os.Getenv("KUBERNETES_SERVICE_HOST") != "") }
+
+func cpusIn(root fs.FS, inKubernetes bool) cpus {
+	given := cpusGiven(root, inKubernetes)
+	if quota := owncpu.Quota(root); !math.IsInf(quota, 1) {
+		return cpus{given, quota}
+	}
+	return cpus{given, given}
 }
 
 // usable is how many of so many Ps can run at once. GOMAXPROCS may be set above the cores that the process may run on.
@@ -34,14 +47,36 @@ func (g *Gate) followQuota() {
 }
 
 // resize gives the scheduler the cores that the process has now.
-func (g *Gate) resize(procs int, cpus float64) {
-	host, was := g.cfg.host(0, procs, cpus), 0
+func (g *Gate) resize(procs int, has cpus) {
+	var was, is int
 	g.step(func(now mono.Time) {
-		was, g.given = g.sched.Cores(), cpus
-		g.sched.Resize(now, host.Cores, host.KeepFree)
+		was, g.size = g.sched.Cores(), g.cfg.size(procs, has)
+		g.fitLocked(now)
+		is = g.sched.Cores()
 	})
-	if host.Cores != was {
-		g.cfg.Logger.Info("ebb gate: the number of cores has changed", "from", was, "to", host.Cores)
+	if is != was {
+		g.cfg.Logger.Info("ebb gate: the number of cores has changed", "from", was, "to", is)
+	}
+}
+
+// size is a host's cores beside baseline, and as a replica that serves none.
+type size struct {
+	cpus          cpus
+	beside, alone sched.Config
+}
+
+func (c *Config) size(procs int, has cpus) size {
+	return size{has, c.host(0, procs, has.given), c.host(0, procs, has.alone)}
+}
+
+// fitLocked gives the scheduler the size that applies now.
+func (g *Gate) fitLocked(now mono.Time) {
+	want := &g.size.beside
+	if g.opportunistic && !g.sched.ServesBaseline() && g.load.InFlight() == 0 {
+		want = &g.size.alone
+	}
+	if want.Cores != g.sched.Cores() || want.Cores-want.KeepFree != g.sched.Shared() {
+		g.sched.Resize(now, want.Cores, want.KeepFree)
 	}
 }
 

@@ -6,4 +6,8 @@
 
 **Cause:** The gate says "no extra work beside baseline" by counting one core and keeping that free.
 
-**Open:** `TestAReplicaThatRequestsUnderOneCPUHasTheCoresOfItsLimit` in `gate` is expected to fail. The fix is to count the limit's cores and keep them all free. It was not tried: the scheduler's count of spare time, and its resizing, assume that at most one is kept.
+**Fix:** The gate has two sizes, one by its request and one by its limit. It gives the scheduler the second while its lease says that it is opportunistic and it has had no baseline call lately, and the first from the moment that it sees one. No real pod was tried.
+
+**Rejected, by reading:** Counting the limit's cores and keeping them all free. The scheduler's count of spare time, and its resizing, assume that at most one is kept.
+
+**Test:** `TestAReplicaThatRequestsUnderOneCPUHasTheCoresOfItsLimit` in `gate`, which was expected to fail. It now asks a gate, with a lease and a baseline call, and not only its configuration.
