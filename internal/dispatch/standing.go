@@ -10,9 +10,20 @@ import (
 // mostBid is the largest multiple of the usual bid that one order counts for.
 const mostBid = 8
 
-// usualBid is the recent mean of the bids for a store. A bid is what an order gains over its charge and
+// usualBid is the recent mean of one service's bids for a store. A bid is what an order gains over its charge and
 // its second choice, for each millisecond of its turn.
 type usualBid float64
+
+// usualFor keeps services apart, since each has its own units, and its own price for its part of the store.
+func (s *store) usualFor(service string) *usualBid {
+	if s.usual[service] == nil {
+		if s.usual == nil || len(s.usual) >= maxServices {
+			s.usual = map[string]*usualBid{}
+		}
+		s.usual[service] = new(usualBid)
+	}
+	return s.usual[service]
+}
 
 // standing notes an order's bid, and returns the share of the longest queue that it may join. So a low
 // bid takes a turn that would go unused, but leaves the queue to high ones. See journal/bidding-for-a-store.md.

@@ -18,7 +18,7 @@ type store struct {
 	// waiting is the plans that have asked for a turn, by place.
 	waiting []*reading
 	places  uint64
-	usual   usualBid
+	usual   map[string]*usualBid // by service
 	// backlog is the cost of the admitted plans that have had no turn yet, and lastBooked that of the last to get one.
 	backlog, lastBooked time.Duration
 

@@ -30,7 +30,7 @@ type reading struct {
 // storesHaveRoom reports whether every store that an order reads can give it a turn soon enough.
 func (c *Cell) storesHaveRoom(o *order) bool {
 	for _, st := range o.stages {
-		if s := st.store; s != nil && s.wait(c.now) > scale(o.cutoff.Sub(c.now), turnPatience*s.usual.standing(o.Order, st.cost)) {
+		if s := st.store; s != nil && s.wait(c.now) > scale(o.cutoff.Sub(c.now), turnPatience*s.usualFor(o.client.harm.service).standing(o.Order, st.cost)) {
 			if !o.AskOnly {
 				s.report.Refused++
 			}

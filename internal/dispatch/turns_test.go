@@ -175,3 +175,24 @@ func TestALowBidTakesAFreeTurnButLeavesTheQueueToHighOnes(t *testing.T) {
 		t.Error("absurd bids changed who is admitted")
 	}
 }
+
+func TestAServicesBidsForAStoreAreComparedOnlyWithItsOwn(t *testing.T) {
+	r := newRig(t)
+	for _, id := range r.openStore() {
+		r.returns(id)
+	}
+	r.wait(20 * ms)
+	admits := func(client *Client, value float64) bool {
+		id, o := uint64(len(r.told))+1, r.order(redis)
+		o.Awaits, o.Value, o.Charge, r.client = true, value, 10, client
+		r.send(id, o, nil)
+		return r.about(id).Verdict != pb.Verdict_VERDICT_STORE_BUSY
+	}
+	rich, poor := r.client, r.Join(r.time, nil, "poor")
+	for range 20 {
+		admits(rich, 100)
+	}
+	if !admits(poor, 11) {
+		t.Error("a service's usual bid was refused beside another's, which has other units")
+	}
+}
