@@ -51,6 +51,7 @@ func (d odds) bet(now mono.Time, plan string, score float64) bet {
 // settle counts how an order ended, once.
 func (c *Cell) settle(o *order, finished bool) {
 	if finished {
+		o.finished = true
 		o.deliver()
 	}
 	k := o.bet.class

@@ -28,6 +28,7 @@ type order struct {
 	// begun is set once a part has gone to a host, or a shard has been booked.
 	begun, over bool
 	delivered   bool // as in deliver
+	finished    bool // by its client's word
 	// At switchAt the request must turn to its second choice, if it is to.
 	switchAt mono.Time
 	// At vouchAt its client is told that it is still under way.

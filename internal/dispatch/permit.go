@@ -83,7 +83,7 @@ func (c *Cell) hearOfPermit(p *permit, m *pb.FromClient) {
 
 func (c *Cell) endPermit(p *permit) {
 	for _, r := range p.reads {
-		r.leave(c.now)
+		r.end(c.now)
 	}
 	c.cfg.Quota.End(c.now, p.order)
 	delete(p.client.permits, p.id)

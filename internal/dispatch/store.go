@@ -19,6 +19,7 @@ type store struct {
 	waiting []*reading
 	places  uint64
 	usual   map[string]*usualBid // by service
+	unread  map[string]int       // by plan, as in unreadAfter
 	// backlog is the cost of the admitted plans that have had no turn yet, and lastBooked that of the last to get one.
 	backlog, lastBooked time.Duration
 

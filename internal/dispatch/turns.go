@@ -11,6 +11,13 @@ import (
 // A plan is admitted if its turn at a store should come within turnPatience of the time that it has left, or sooner if it bids little.
 const turnPatience = 0.25
 
+// A plan is taken to leave a store unread while it has a count of unreadAfter, which rises as far as mostUnread.
+// A read clears the count. Each finish with none adds one, and any other ending takes one off.
+const unreadAfter, mostUnread = 16, 32
+
+// lastPlaces are those of the plans that are not expected to read.
+const lastPlaces = 1 << 62
+
 // reading is one plan's use of one store. The plan reads only in its turns, and asks for each.
 type reading struct {
 	store *store
@@ -21,8 +28,9 @@ type reading struct {
 	// booked is its part of the store's backlog, until its first turn.
 	booked time.Duration
 
-	waiting, hasTurn bool
+	waiting, hasTurn, hasRead bool
 	// These are of its present turn.
+	turnAt  mono.Time
 	slowest time.Duration
 	slow    bool
 }
@@ -30,7 +38,7 @@ type reading struct {
 // storesHaveRoom reports whether every store that an order reads can give it a turn soon enough.
 func (c *Cell) storesHaveRoom(o *order) bool {
 	for _, st := range o.stages {
-		if s := st.store; s != nil && s.wait(c.now) > scale(o.cutoff.Sub(c.now), turnPatience*s.usualFor(o.client.harm.service).standing(o.Order, st.cost)) {
+		if s := st.store; s != nil && !s.leftUnreadBy(o.Plan) && s.wait(c.now) > scale(o.cutoff.Sub(c.now), turnPatience*s.usualFor(o.client.harm.service).standing(o.Order, st.cost)) {
 			if !o.AskOnly {
 				s.report.Refused++
 			}
@@ -52,14 +60,43 @@ func (s *store) wait(now mono.Time) time.Duration {
 
 func (s *store) book(o *order, stage int) *reading {
 	s.report.Admitted++
-	s.places++
+	if s.places++; s.leftUnreadBy(o.Plan) {
+		return &reading{store: s, order: o, stage: stage, place: lastPlaces + s.places}
+	}
 	s.backlog += o.stages[stage].cost
 	return &reading{store: s, order: o, stage: stage, place: s.places, booked: o.stages[stage].cost}
+}
+
+// leftUnreadBy reports whether a plan has lately needed no turn, as when baseline makes its read. Only reads raise
+// the limit, so such plans would shut each other out for good if they were booked. Any read of theirs still needs a turn.
+func (s *store) leftUnreadBy(plan string) bool { return s.unread[plan] >= unreadAfter }
+
+// end is for a plan that has returned, or is taken to have.
+func (r *reading) end(now mono.Time) {
+	s, o := r.store, r.order
+	unused := r.hasTurn && !r.hasRead && (o.finished || r.place > lastPlaces)
+	if r.leave(now); unused {
+		s.window.Refund(now.Sub(r.turnAt))
+	}
+	switch {
+	case r.hasRead:
+	case o.finished:
+		if s.unread == nil || len(s.unread) >= maxPlans {
+			s.unread = map[string]int{}
+		}
+		s.unread[o.Plan] = min(s.unread[o.Plan]+1, mostUnread)
+	case s.unread[o.Plan] > 0:
+		s.unread[o.Plan]--
+	}
 }
 
 // hear takes a client's news. The limit falls at a turn's first slow read, without waiting for its end.
 func (r *reading) hear(now mono.Time, news *pb.StoreReads) {
 	s, allowed := r.store, window(r.order.Stages[r.stage].SlowReadNs)
+	if news.SlowestNs > 0 || news.Failed {
+		r.hasRead = true
+		delete(s.unread, r.order.Plan)
+	}
 	if r.slowest = max(r.slowest, window(news.SlowestNs)); !r.slow && (news.Failed || r.slowest > allowed) {
 		s.count(now)
 		s.window.Slow(now, max(r.slowest, allowed), allowed) // A store that refuses at once must be given the same rest as one that is slow.
@@ -123,7 +160,7 @@ func (c *Cell) giveTurns() {
 			default:
 				s.count(c.now)
 				s.window.Enter(c.now)
-				s.lastBooked, r.hasTurn = booked, true
+				s.lastBooked, r.hasTurn, r.turnAt = booked, true, c.now
 				c.tell(o.client, &pb.ToClient{Id: o.id, Start: true, Turn: uint32(r.stage + 1)})
 			}
 		}

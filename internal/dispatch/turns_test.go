@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/base/knownbug"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -132,16 +131,70 @@ func TestAPlanIsRefusedIfItsTurnWouldComeLate(t *testing.T) {
 	}
 }
 
-func TestPlansThatAskForNoTurnLeaveAnIdleStoreOpen(t *testing.T) {
-	r := newRig(t)
-	for id := range uint64(100) {
-		r.ask(id+1, redis)
-		r.returns(id + 1)
-		r.wait(20 * ms)
+// finishUnread runs a plan for 20 ms that is served with no read, and reports whether it was admitted. If its first stage is the store's, it asks for a turn.
+func (r *rig) finishUnread(asks bool) bool {
+	id := uint64(len(r.told)) + 1
+	if !r.ask(id, redis).GetStart() {
+		return false
 	}
-	r.ask(101, redis)
-	r.ask(102, redis)
-	knownbug.Shows(t, r.about(102).Verdict == pb.Verdict_VERDICT_STORE_BUSY, "one plan shuts out the next, since only turns raise the limit")
+	if asks {
+		r.reads(id, &pb.StoreReads{WantsTurn: true})
+	}
+	r.wait(20 * ms)
+	r.FromClient(r.time, r.client, &pb.FromClient{Id: id, Withdraw: true, Finished: true})
+	r.returns(id)
+	return true
+}
+
+func TestPlansThatAskForNoTurnLeaveAnIdleStoreOpen(t *testing.T) {
+	for _, asks := range []bool{false, true} {
+		r := newRig(t)
+		for i := range 100 {
+			if !r.finishUnread(asks) {
+				t.Fatalf("asking for turns: %v; plan %d was refused, though none has read", asks, i)
+			}
+		}
+		for id := range uint64(10) {
+			if m := r.ask(1000+id, redis); !m.GetStart() {
+				t.Fatalf("asking for turns: %v; with %d under way, got %v", asks, id, m)
+			}
+		}
+	}
+}
+
+func TestAPlanThatBeginsToReadKeepsToTheStoresLimit(t *testing.T) {
+	r := newRig(t)
+	for range 100 {
+		r.finishUnread(true)
+	}
+	ids := r.fillStore()
+	if len(ids) != 1 {
+		t.Fatalf("%d plans were given turns at a store that none has read", len(ids))
+	}
+	r.returns(ids[0], &pb.StoreReads{SlowestNs: int64(6 * ms)})
+	if m := r.ask(1000, redis); m.GetVerdict() != pb.Verdict_VERDICT_STORE_BUSY {
+		t.Errorf("after a slow read, got %v", m)
+	}
+}
+
+func TestPlansThatDoNotReadLeaveTheirTurnsToThoseThatDo(t *testing.T) {
+	r := newRig(t)
+	for range 100 {
+		r.finishUnread(true)
+	}
+	first, _ := r.askTurn()
+	r.askTurn()
+	const reader = 1000
+	o := r.order(redis)
+	o.Plan, o.Awaits = "reader", true
+	r.send(reader, o, nil)
+	r.reads(reader, &pb.StoreReads{WantsTurn: true})
+	r.wait(ms)
+	r.FromClient(r.time, r.client, &pb.FromClient{Id: first, Withdraw: true, Finished: true})
+	r.returns(first)
+	if r.wait(0); r.about(reader).GetTurn() != 1 {
+		t.Errorf("the plan that reads heard %v", r.about(reader))
+	}
 }
 
 func TestALowBidTakesAFreeTurnButLeavesTheQueueToHighOnes(t *testing.T) {

@@ -86,3 +86,6 @@ func (w *Window) Leave(now mono.Time, quick bool) {
 		w.blocks.quick++
 	}
 }
+
+// Refund follows the Leave of a turn that had no read. That cost the store nothing, so no rest is owed for it.
+func (w *Window) Refund(lasted time.Duration) { w.owed = max(w.owed-float64(lasted), 0) }
