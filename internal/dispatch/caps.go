@@ -3,6 +3,7 @@ package dispatch
 import (
 	"slices"
 
+	"github.com/lanternfeed/ebb/internal/base/mono"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -23,11 +24,36 @@ func (c *Cell) pay(p *part) (unpaid []*pb.Draw, allowed bool) {
 	return unpaid, allowed
 }
 
-// paid ends what pay began, once a job can draw no more. One that its gate refused counts too, since it may have begun.
+// paid ends what pay began, once its gate has said that a job is over. One that its gate refused counts too, since it may have begun.
 func (c *Cell) paid(j *job) {
 	if p := j.part; len(p.draws()) > 0 {
 		c.cfg.Quota.EndCall(c.now, p.order.Order, int(p.step().Stage), p.Share)
 	}
+}
+
+// unconfirmed is a job that was given up with no word from its gate. A gate that is
+// paused, or behind a stalled link, reads the job before its cancellation, and may start it until finishBy.
+type unconfirmed struct {
+	order    *pb.Order
+	stage    int
+	share    float64
+	finishBy mono.Time
+}
+
+// paidLater is paid for such a job.
+func (c *Cell) paidLater(j *job) {
+	if p := j.part; len(p.draws()) > 0 {
+		c.unconfirmed = append(c.unconfirmed, unconfirmed{p.order.Order, int(p.step().Stage), p.Share, p.finishBy})
+	}
+}
+
+func (c *Cell) checkUnconfirmed() {
+	c.unconfirmed = slices.DeleteFunc(c.unconfirmed, func(u unconfirmed) bool {
+		if c.now >= u.finishBy {
+			c.cfg.Quota.EndCall(c.now, u.order, u.stage, u.share)
+		}
+		return c.now >= u.finishBy
+	})
 }
 
 func (p *part) draws() []*pb.Draw { return p.order.Stages[p.step().Stage].Draws }

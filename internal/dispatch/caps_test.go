@@ -75,3 +75,22 @@ func TestAJobThatItsGateRefusesStillCountsAgainstTheCap(t *testing.T) {
 	}
 	r.expectNoJobs(reserved1, reserved2)
 }
+
+func TestAJobThatItsGateMayYetStartCountsAgainstTheCapUntilItsDeadline(t *testing.T) {
+	for name, giveUp := range map[string]func(*rig){
+		"withdrawn":       func(r *rig) { r.FromClient(r.time, r.client, &pb.FromClient{Id: 1, Withdraw: true}) },
+		"its client left": func(r *rig) { r.Leave(r.time, r.client) },
+		"its gate lost":   func(r *rig) { r.SetGates(r.time, nil) },
+	} {
+		r, quota := newRig(t), &calls{left: 1}
+		r.cfg.Quota = quota
+		r.sendDrawing(1, 10)
+		giveUp(r)
+		if r.wait(90 * ms); quota.open != 1 || !r.AwaitsPlans() {
+			t.Errorf("%s: the draw was counted as made while a paused gate could still make it", name)
+		}
+		if r.wait(10*ms + idleCheck); quota.open != 0 || r.AwaitsPlans() {
+			t.Errorf("%s: after the cutoff, %d calls are open", name, quota.open)
+		}
+	}
+}

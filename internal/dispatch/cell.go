@@ -65,15 +65,16 @@ type Cell struct {
 	work time.Duration
 	full bool
 
-	clients []*Client
-	hosts   []*Host
-	sites   map[siteName]*site
-	hungry  []*site // those with a queue, or that had one when last fed
-	orders  agenda
-	odds    odds
-	permits []*permit // those that have ended stay until the next check
-	stores  []*store
-	harms   []*harm
+	clients     []*Client
+	hosts       []*Host
+	sites       map[siteName]*site
+	hungry      []*site // those with a queue, or that had one when last fed
+	orders      agenda
+	odds        odds
+	permits     []*permit // those that have ended stay until the next check
+	unconfirmed []unconfirmed
+	stores      []*store
+	harms       []*harm
 	// batchCosts is what clients were last told.
 	batchCosts *pb.BatchCosts
 
@@ -129,6 +130,7 @@ func (c *Cell) Advance(now mono.Time) {
 		c.checkHosts()
 		c.tellBatchCosts()
 		c.checkPermits()
+		c.checkUnconfirmed()
 		c.reportStores()
 		c.checkService()
 	}

@@ -109,7 +109,7 @@ func (c *Cell) Lost(now mono.Time, h *Host) {
 	c.review(h)
 	for len(h.jobs) > 0 {
 		j := h.jobs[0]
-		if c.unbind(j); len(j.part.copies) == 0 {
+		if c.abandon(j); len(j.part.copies) == 0 {
 			c.lose(j.part.order)
 		}
 	}

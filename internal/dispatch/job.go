@@ -47,15 +47,26 @@ func (c *Cell) bind(p *part, h *Host) {
 	o.begin()
 }
 
+// unbind forgets a job that its gate has ended.
 func (c *Cell) unbind(j *job) {
 	c.paid(j)
+	j.forget()
+}
+
+// abandon forgets one that its gate may still have.
+func (c *Cell) abandon(j *job) {
+	c.paidLater(j)
+	j.forget()
+}
+
+func (j *job) forget() {
 	same := func(other *job) bool { return other == j }
 	j.host.jobs, j.part.copies = slices.DeleteFunc(j.host.jobs, same), slices.DeleteFunc(j.part.copies, same)
 }
 
 func (c *Cell) cancel(j *job) {
 	j.host.leaveBatch(c.now, j, false)
-	c.unbind(j)
+	c.abandon(j)
 	c.fx.ToGate(j.host, &pb.ToGate{Cancel: j.id})
 }
 

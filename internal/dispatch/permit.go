@@ -105,6 +105,6 @@ func (c *Cell) checkPermits() {
 	})
 }
 
-// AwaitsPlans reports whether a plan may still be running, even one whose client has left. Until then the cell must
+// AwaitsPlans reports whether a plan or its job may still be running, even one whose client has left. Until then the cell must
 // be kept, since only it can tell the Quota of that plan's end.
-func (c *Cell) AwaitsPlans() bool { return len(c.permits) > 0 }
+func (c *Cell) AwaitsPlans() bool { return len(c.permits)+len(c.unconfirmed) > 0 }
