@@ -110,6 +110,11 @@ func (s *tiers) serve(ctx context.Context, name, method string, in []byte) ([]by
 
 var errTransient = errors.New("the next tier is not ready")
 
+// isTransient is true too for a forwarded call that was late, which is tried again as a late plan is.
+func isTransient(err error) bool {
+	return strings.Contains(err.Error(), errTransient.Error()) || strings.HasSuffix(err.Error(), "ended as late")
+}
+
 func invoke[O any](ctx context.Context, f func(context.Context, string, any, any, ...O) error, method string, in []byte) ([]byte, error) {
 	var out wrapperspb.BytesValue
 	err := f(ctx, method, &anypb.Any{Value: in}, &out)
@@ -127,7 +132,7 @@ func runOn(t *testing.T, c *ebb.Client, shard string, plan planFunc) ebb.Result[
 		if res.Label != ebb.Enhanced && res.Value != "base" {
 			t.Errorf("a fallback is %+v", res)
 		}
-		if res.Reason == "enhanced" || res.Reason == "failed" && !strings.Contains(res.Err.Error(), errTransient.Error()) || time.Now().After(end) {
+		if res.Reason == "enhanced" || res.Reason == "failed" && !isTransient(res.Err) || time.Now().After(end) {
 			return res
 		}
 	}

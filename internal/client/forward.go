@@ -41,16 +41,22 @@ func (f forwardConn) Invoke(ctx context.Context, method string, in, out any, opt
 		}
 		order, why := f.order(mark)
 		if why != choose.Chosen {
-			return f.missed(why)
+			return f.missed(codes.Unavailable, why)
 		}
 		a := f.client.newAttempt(ctx, order, false, nil)
 		s := &scope{attempt: a, share: 1}
 		err := s.call(ctx, func() error {
 			return s.invoke(ctx, lanewire.Request{Authority: order.Plan.Stages[0].Name, Method: method, In: in, Out: out, Options: opts})
 		})
-		// An attempt that the dispatcher ends is only cancelled, which tells nobody why.
-		if ending, _ := a.end(); status.Code(err) == codes.Canceled && ending != choose.Failed && ctx.Err() == nil {
-			return extra.NoRoomFor(f.missed(ending))
+		// An attempt that the dispatcher or its cutoff ends has only its context's error, which tells nobody why.
+		if ending, _ := a.end(); ending != choose.Failed && ctx.Err() == nil {
+			switch status.Code(err) {
+			case codes.Canceled:
+				return extra.NoRoomFor(f.missed(codes.Unavailable, ending))
+			case codes.DeadlineExceeded:
+				return extra.NoRoomFor(f.missed(codes.DeadlineExceeded, ending))
+			default:
+			}
 		}
 		if err != nil && s.blameless.Load() {
 			return extra.NoRoomFor(err)
@@ -78,10 +84,10 @@ func (f forwardConn) order(mark extra.Mark) (place.Order, choose.Reason) {
 	return f.hop.Order(mark, plan.Stages), choose.Chosen
 }
 
-func (f forwardConn) missed(why choose.Reason) error {
+func (f forwardConn) missed(code codes.Code, why choose.Reason) error {
 	var hint string
 	if why == choose.NoPlan {
 		hint = ": its plan is new or off, or belongs to another service than this client's"
 	}
-	return status.Errorf(codes.Unavailable, "ebb: the call forwarded to pool %q ended as %s%s", f.hop.Pool, why, hint)
+	return status.Errorf(code, "ebb: the call forwarded to pool %q ended as %s%s", f.hop.Pool, why, hint)
 }
