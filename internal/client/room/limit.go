@@ -13,6 +13,9 @@ const (
 	enoughMissed, longestGap = 12, 4
 	// It is tried again after limitLasts, in case that was chance. One that is found again is kept until the process has not been full for that long.
 	limitLasts = 10 * time.Minute
+	// That comes after only doubtLasts arrivals if the top place was refilled doubtfulRefill times more slowly than a lower one,
+	// as few true limits' are. Each such try doubles the wait for the next.
+	doubtLasts, doubtfulRefill = 256, 1.5
 	// Until then the top sinks by one for each topLasts in which it is not reached, since a limit may have been lowered.
 	topLasts = time.Minute
 	// Of a fixed set of callers, one refills the last place more slowly than several fill a lower one. refillSlack allows for chance in that.
@@ -40,6 +43,8 @@ type limit struct {
 	// found says that the top is a limit, and twice that it was also the one before, foundTop.
 	found, twice bool
 	foundTop     int
+	// doubted, unless zero, is how many more arrivals the finding stands for. doubts counts those that have run out.
+	doubted, doubts int
 
 	// These are of the latest arrival: when it came, how many were then open, and when the first of those left.
 	arrived mono.Time
@@ -110,8 +115,16 @@ func (l *limit) enter(now mono.Time) {
 	switch {
 	case l.found && !l.plausible(waver):
 		l.forget()
+	case l.doubted > 0:
+		if l.doubted--; l.doubted == 0 {
+			l.doubts++
+			l.forget()
+		}
 	case !l.found && l.missed() >= enoughMissed && l.plausible(1):
 		l.found, l.twice, l.foundTop = true, l.top == l.foundTop, l.top
+		if !l.twice && float64(l.refill.mean) > doubtfulRefill*float64(l.usual.mean) {
+			l.doubted = doubtLasts << l.doubts
+		}
 	}
 	if !l.found && l.open < l.top-1 && now.Sub(l.leftTop) > topLasts && l.missed() < enoughMissed/2 {
 		l.top, l.leftTop = l.top-1, now
@@ -130,7 +143,9 @@ func (l *limit) enter(now mono.Time) {
 }
 
 // forget drops all that is known of the top as a limit.
-func (l *limit) forget() { l.found, l.twice, l.lull, l.refill = false, false, lull{}, gaps{} }
+func (l *limit) forget() {
+	l.found, l.twice, l.doubted, l.lull, l.refill = false, false, 0, lull{}, gaps{}
+}
 
 // drain forgets a limit if the rush that follows it goes on for longer than any queue. The usual gap was then wrong, as for callers who send at once.
 func (l *limit) drain(gap time.Duration) {

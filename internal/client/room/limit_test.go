@@ -60,8 +60,17 @@ func TestAFalseLimitIsDroppedOnceItsCallersComeBackSooner(t *testing.T) {
 	}
 }
 
+func TestADoubtfulLimitIsSoonTriedAgain(t *testing.T) {
+	const ms = time.Millisecond
+	for _, s := range []roomtest.Service{{Callers: 64, Pause: 20 * ms}, {Callers: 64, Pause: 5 * ms}, {Callers: 16, Pause: 50 * ms}} {
+		if least := leastEnhanced(s); least < 0.93 {
+			t.Errorf("%+v: only %.2f of requests were enhanced", s, least)
+		}
+	}
+}
+
 func TestManyCallersThatPauseAreNeverTakenForALimit(t *testing.T) {
-	knownbug.Shows(t, leastEnhanced(roomtest.Service{Callers: 64, Pause: 20 * time.Millisecond}) < 0.93, "a finding that was made by chance stands for 10 minutes")
+	knownbug.Shows(t, leastEnhanced(roomtest.Service{Callers: 32, Pause: 20 * time.Millisecond}) < 0.93, "a finding that chance makes twice, or makes look sure, stands")
 }
 
 func TestSingleWorkersDoNotQueueWhereP99MayRise(t *testing.T) {
