@@ -28,11 +28,6 @@ const (
 	leastSpan, longestSpan = 100 * time.Millisecond, time.Second
 )
 
-// slots keeps one of several cores free of extra work, since only an idle core notices the network at once.
-var slots = sync.OnceValue(func() chan struct{} { return make(chan struct{}, slotsOf(runtime.GOMAXPROCS(0))) })
-
-func slotsOf(cores int) int { return max(cores-1, 1) }
-
 // Turn is one stage's time on a core.
 type Turn struct {
 	// stage ends with the turn, or with the plan that took it.
@@ -52,10 +47,8 @@ var ErrNoQuota = errors.New("ebb: the process's CPU limit has no room for the lo
 
 // Take waits for a core that baseline does not need, for a stage that should take so much CPU time. Unless it fails, End is due.
 func Take(ctx context.Context, cost time.Duration) (*Turn, error) {
-	select {
-	case slots() <- struct{}{}:
-	case <-ctx.Done():
-		return nil, ctx.Err()
+	if err := slots.take(ctx); err != nil {
+		return nil, err
 	}
 	t := &Turn{began: mono.Now(), samples: [2]metrics.Sample{{Name: "/sched/goroutines/running:goroutines"}, {Name: "/sched/goroutines/runnable:goroutines"}}}
 	t.stage, t.end = context.WithCancel(ctx)
@@ -115,7 +108,7 @@ func (t *Turn) End() time.Duration {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	<-slots()
+	slots.free()
 	return max(mono.Now().Sub(t.began)-t.paused, 0)
 }
 

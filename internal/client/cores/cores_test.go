@@ -93,7 +93,6 @@ func TestDetachedWorkRunsOnOnceItsTurnOrPlanHasEnded(t *testing.T) {
 }
 
 func TestAStageOnTheOnlyCoreDoesNotSleepWhileNothingElseWantsIt(t *testing.T) {
-	slots() // It keeps its first size.
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	turn, err := Take(t.Context(), 0)
 	if err != nil {
