@@ -47,8 +47,10 @@ type attempt struct {
 	spent    []time.Duration     // in local stages, by stage
 	// unfinished counts the calls and splits that have begun, and not ended well.
 	unfinished int
-	ending     choose.Reason // Chosen until it is known
-	err        error         // why it Failed
+	// cutShort is how long before its cutoff the plan must end, by its dispatcher's word.
+	cutShort time.Duration
+	ending   choose.Reason // Chosen until it is known
+	err      error         // why it Failed
 }
 
 // newAttempt begins an order. With open, the dispatcher hears of it before its first call.
@@ -121,7 +123,7 @@ func (a *attempt) hearLocked(now mono.Time, m *pb.ToClient) bool {
 		return false
 	}
 	if m.Start {
-		a.admitted.Raise()
+		a.startLocked(now, time.Duration(m.CutShortNs))
 	} else if n := int(m.Part); !m.Vouch && n < len(a.answers) && a.answers[n] != nil {
 		a.answers[n] <- m
 		a.answers[n] = nil
@@ -165,7 +167,7 @@ func (a *attempt) track(by int) {
 func (a *attempt) succeed() {
 	a.step(func(now mono.Time) {
 		switch {
-		case now > a.place.Cutoff || a.ctx.Err() != nil:
+		case now.Add(a.cutShort) > a.place.Cutoff || a.ctx.Err() != nil:
 			a.missLocked(now)
 		case a.unfinished > 0:
 			a.err = failure.ErrUnfinished

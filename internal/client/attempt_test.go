@@ -10,6 +10,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/base/extra"
 	"github.com/lanternfeed/ebb/internal/base/failure"
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/base/wait"
 	"github.com/lanternfeed/ebb/internal/client/choose"
 	"github.com/lanternfeed/ebb/internal/client/place"
 	"github.com/lanternfeed/ebb/internal/client/script"
@@ -95,5 +96,21 @@ func TestAPlanWithNoRoomForALaterStageIsNotRefused(t *testing.T) {
 			}
 		})
 		a.call(scopeOf(ctx), []*pb.Step{{}})
+	}
+}
+
+func TestAPlanEndsWithItsDispatchersLeaseThoughItHearsNoMore(t *testing.T) {
+	for _, left := range []time.Duration{-time.Second, 20 * time.Millisecond} {
+		a, ctx := unanswered(t, 0)
+		a.admitted = wait.NewSignal()
+		a.step(func(now mono.Time) {
+			a.hearLocked(now, &pb.ToClient{Start: true, CutShortNs: int64(a.place.Cutoff.Sub(now) - left)})
+		})
+		if left < 0 && ctx.Err() == nil {
+			t.Error("a plan was started after the lease's end")
+		}
+		if <-ctx.Done(); !errors.Is(ctx.Err(), context.Canceled) {
+			t.Errorf("with %v of the lease left, the plan ran until its own cutoff", left)
+		}
 	}
 }

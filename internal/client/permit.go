@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/client/choose"
@@ -17,6 +18,20 @@ func (a *attempt) whenAdmitted(whole *scope, plan func(context.Context) error) {
 		}
 	}
 	_ = whole.run(a.ctx, plan) // The attempt has the error.
+}
+
+// startLocked takes the dispatcher's leave. That ends with the dispatcher's lease, which may be before the cutoff and the client's own.
+func (a *attempt) startLocked(now mono.Time, cutShort time.Duration) {
+	if cutShort > 0 {
+		a.cutShort = cutShort
+		if left := a.place.Cutoff.Sub(now) - cutShort; left > 0 {
+			timer := time.AfterFunc(left, func() { a.step(a.missLocked) })
+			context.AfterFunc(a.ctx, func() { timer.Stop() })
+		} else {
+			a.missLocked(now)
+		}
+	}
+	a.admitted.Raise()
 }
 
 // awaitLeave returns when leave is given, or the attempt ends.

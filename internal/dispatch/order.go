@@ -122,10 +122,17 @@ func (c *Cell) take(client *Client, id uint64, m *pb.Order) {
 	heap.Push(&c.orders, o)
 }
 
+// cutShort is how much sooner than its client asked an order must end. A stop is confirmed once the dispatcher's lease has run out.
+func (o *order) cutShort() time.Duration { return mono.Time(o.Cutoff).Sub(o.cutoff) }
+
 // wake does what is due for an order.
 func (c *Cell) wake(o *order) {
 	if c.now >= o.cutoff {
-		c.end(o) // Its client keeps the same time.
+		// Its client keeps the same time, unless it is of 0.4 and ignores that the order was cut short.
+		if o.cutShort() > 0 && o.client.permits[o.id] != nil {
+			c.tell(o.client, &pb.ToClient{Id: o.id, Verdict: pb.Verdict_VERDICT_DROPPED})
+		}
+		c.end(o)
 		return
 	}
 	if c.now >= o.switchAt {

@@ -64,7 +64,7 @@ func (c *Cell) permit(o *order) pb.Verdict {
 			}
 		}
 		c.permits, o.client.permits[o.id] = append(c.permits, p), p
-		c.tell(o.client, &pb.ToClient{Id: o.id, Start: true})
+		c.tell(o.client, &pb.ToClient{Id: o.id, Start: true, CutShortNs: int64(o.cutShort())})
 	}
 	return verdict
 }

@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"testing"
+	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -88,4 +89,17 @@ func TestMalformedPartsOfNewKindsOfStageAreDropped(t *testing.T) {
 		}
 	}
 	r.expectEmpty()
+}
+
+func TestAPlanWithNoGateIsToldToEndWithItsDispatchersLease(t *testing.T) {
+	r := newRig(t)
+	r.Renew(r.time, r.time.Add(time.Second))
+	o := r.order(&pb.OrderStage{Name: "here", Pool: "here", Local: true})
+	o.Awaits, o.Cutoff = true, int64(r.time.Add(3*time.Second))
+	if r.send(1, o, nil); !r.about(1).GetStart() || r.about(1).CutShortNs != int64(2*time.Second) {
+		t.Errorf("at its start, the client heard %v", r.about(1))
+	}
+	if r.wait(time.Second); r.about(1).GetVerdict() != pb.Verdict_VERDICT_DROPPED {
+		t.Errorf("at the lease's end, a client of 0.4 heard %v", r.about(1))
+	}
 }

@@ -1197,6 +1197,8 @@ type ToClient struct {
 	Terms *CellTerms `protobuf:"bytes,12,opt,name=terms,proto3" json:"terms,omitempty"`
 	// The plan of an order that awaits may start.
 	Start bool `protobuf:"varint,20,opt,name=start,proto3" json:"start,omitempty"`
+	// With its first start: the plan must end this long before its cutoff, since the dispatcher's lease does.
+	CutShortNs int64 `protobuf:"varint,71,opt,name=cut_short_ns,json=cutShortNs,proto3" json:"cut_short_ns,omitempty"`
 	// With start: the plan has started already, and now has its turn to read a store. This is one more than that stage's place in Order.stages.
 	Turn uint32 `protobuf:"varint,28,opt,name=turn,proto3" json:"turn,omitempty"`
 	// In the first frame only: the dispatcher knows of awaits, stores, local stages and all_shards. That of 0.3 does not.
@@ -1332,6 +1334,13 @@ func (x *ToClient) GetStart() bool {
 		return x.Start
 	}
 	return false
+}
+
+func (x *ToClient) GetCutShortNs() int64 {
+	if x != nil {
+		return x.CutShortNs
+	}
+	return 0
 }
 
 func (x *ToClient) GetTurn() uint32 {
@@ -2241,7 +2250,7 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\x05Carry\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\rR\x04step\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x05R\x04from\x12\x0e\n" +
-	"\x02to\x18\x03 \x01(\x05R\x02to\"\x81\x05\n" +
+	"\x02to\x18\x03 \x01(\x05R\x02to\"\xa3\x05\n" +
 	"\bToClient\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\tR\x06closed\x12\x0e\n" +
@@ -2255,7 +2264,9 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\alacking\x18\n" +
 	" \x01(\tR\alacking\x12'\n" +
 	"\x05terms\x18\f \x01(\v2\x11.ebb.v1.CellTermsR\x05terms\x12\x14\n" +
-	"\x05start\x18\x14 \x01(\bR\x05start\x12\x12\n" +
+	"\x05start\x18\x14 \x01(\bR\x05start\x12 \n" +
+	"\fcut_short_ns\x18G \x01(\x03R\n" +
+	"cutShortNs\x12\x12\n" +
 	"\x04turn\x18\x1c \x01(\rR\x04turn\x12!\n" +
 	"\fstarts_plans\x18\x15 \x01(\bR\vstartsPlans\x12!\n" +
 	"\fgrants_calls\x18< \x01(\bR\vgrantsCalls\x12'\n" +
