@@ -86,6 +86,8 @@ type Run struct {
 	Build   string    `json:"build,omitempty"`
 	Site    string    `json:"site,omitempty"`
 	Started time.Time `json:"started,omitzero"`
+	// Origin is when the load began, in a run on many machines.
+	Origin time.Time `json:"origin,omitzero"`
 	// Seed is the pair's own, and Shape is Fleet.Shape.
 	Seed  uint64         `json:"seed"`
 	Shape scenario.Shape `json:"shape"`

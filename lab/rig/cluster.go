@@ -62,6 +62,9 @@ func (p *plan) run(ctx context.Context) error {
 	}
 	run := p.describe()
 	run.Stolen = stolen
+	if p.many() {
+		run.Origin = p.schedule.start
+	}
 	return raw.Seal(dir, run)
 }
 
