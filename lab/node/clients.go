@@ -197,7 +197,7 @@ func (p *clients) serve(order load.Order) {
 		request.OnBaseline = func() { p.report(Report{Held: &raw.Held{ID: r.ID, BaselineDone: time.Since(start), Cutoff: w.cutoff}}) }
 	}
 	reply, err := c.frontend.Rank(context.WithValue(context.Background(), witnessKey{}, w), request)
-	row.Latency = time.Since(start)
+	row.Latency = p.now() - order.Scheduled
 
 	served := scenario.Plan(reply.Served)
 	row.Plan, row.Reason = scenario.Plan(reply.Attempted), reply.Reason

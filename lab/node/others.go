@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"strconv"
-	"time"
 
 	"github.com/lanternfeed/ebb"
 	"github.com/lanternfeed/ebb/internal/base/wait"
@@ -38,7 +37,7 @@ func (p *clients) serveOther(c *client, r *trace.Request, request lanternfeed.Re
 	asked := ebb.Request{Endpoint: feed.Endpoint(other), User: strconv.FormatUint(r.User, 10), Size: r.Size, Start: request.Start}
 	_, err := ebb.Do(context.Background(), c.sdk, asked, baseline, nil)
 	row := raw.Other{
-		ID: r.ID, Endpoint: other.Name, Client: r.Client, Zone: begun.Zone, Scheduled: r.At, Latency: time.Since(request.Start),
+		ID: r.ID, Endpoint: other.Name, Client: r.Client, Zone: begun.Zone, Scheduled: r.At, Latency: p.now() - r.At,
 		Status: raw.OK, SendLag: begun.SendLag, PickupLag: begun.PickupLag, Diverted: begun.Diverted,
 	}
 	if err != nil {

@@ -11,6 +11,9 @@ import (
 // is taken for a possible suspend.
 const jump = 5 * time.Millisecond
 
+// anchorTries makes it unlikely that a process is stalled in every reading of its anchor.
+const anchorTries = 4
+
 // anchor ties Go's monotonic clock, which stops during suspend, to CLOCK_BOOTTIME, which does not.
 type anchor struct {
 	at   time.Time
@@ -41,17 +44,31 @@ func Quick() Time {
 	return a.boot.Add(time.Since(a.at))
 }
 
-// reanchor reads the kernel's clock first, so that a delay between the two
-// readings can only understate a suspend, by that delay, and never invent one.
-func reanchor(old *anchor) Time {
+func bootTime() Time {
 	var ts unix.Timespec
 	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &ts) // It cannot fail on a kernel that Go supports.
-	a := &anchor{time.Now(), Time(ts.Nano())}
+	return Time(ts.Nano())
+}
+
+// readAnchor reads the kernel's clock first, so that a stall between two readings
+// can only make an anchor late. Of a few anchors, it keeps the least late.
+func readAnchor(boot func() Time, now func() time.Time) (best *anchor) {
+	for range anchorTries {
+		a := &anchor{boot: boot()}
+		if a.at = now(); best == nil || a.boot > best.boot.Add(a.at.Sub(best.at)) {
+			best = a
+		}
+	}
+	return best
+}
+
+func reanchor(old *anchor) Time {
+	a := readAnchor(bootTime, time.Now)
 	if old != nil {
 		a.boot = max(a.boot, old.boot.Add(a.at.Sub(old.at)))
 	}
 	if !current.CompareAndSwap(old, a) {
 		return Now()
 	}
-	return a.boot
+	return a.boot.Add(time.Since(a.at))
 }

@@ -29,3 +29,21 @@ func TestQuickKeepsInStepWithNow(t *testing.T) {
 		t.Errorf("Quick read %d between %d and %d", quick, before, after)
 	}
 }
+
+// The lab's processes compare their clocks, so one that was stalled as it started must not lag the others.
+func TestAStallBetweenTheTwoReadingsLeavesNoLag(t *testing.T) {
+	origin := time.Now()
+	for stalled := range anchorTries {
+		var elapsed time.Duration
+		readings := 0
+		a := readAnchor(func() Time { return Time(elapsed) }, func() time.Time {
+			if readings++; readings == stalled+1 {
+				elapsed += 8 * time.Millisecond
+			}
+			return origin.Add(elapsed)
+		})
+		if lag := a.at.Sub(origin) - time.Duration(a.boot); lag != 0 {
+			t.Errorf("after a stall in reading %d, the clock lags by %v", stalled, lag)
+		}
+	}
+}
