@@ -148,6 +148,7 @@ One file for each design decision: the problem, what was tried, and what failed.
 - [What the fixes of 0.5 cost](cost-of-0.5.md)
 - [Tests changed for 0.5](tests-changed-for-0.5.md)
 - [Tests of the symptoms of the sidecars' old bugs](symptom-tests-of-the-sidecars.md)
+- [Where the time goes at full size](where-the-time-goes.md)
 - [Running on many machines](at-scale.md)
 - [Losing a zone on a real network](a-zone-on-a-real-network.md)
 - [How many cores a cell of timed hosts needs](cores-for-a-timed-cell.md)
