@@ -2,9 +2,8 @@ package ledger
 
 import (
 	"context"
-	"crypto/sha256"
 
-	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
+	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
 )
 
 // doubtAfterFork comes before any estimate. A group that was rebuilt from an old disk has lost the records for which
@@ -14,8 +13,7 @@ func (s service) doubtAfterFork(ctx context.Context) error {
 	if s.doubted.Load() == history || !s.group.Forked() {
 		return nil
 	}
-	nothing := sha256.Sum256(nil)
-	_, err := s.restoreEnd(ctx, &ebbv1.ScanEnd{EstimatorsSha256: nothing[:]})
+	_, err := s.restoreEnd(ctx, ledgerclient.EmptyBackup())
 	if err == nil {
 		s.doubted.Store(history)
 	}

@@ -1,13 +1,16 @@
 package ledger
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/lanternfeed/ebb/internal/value/ledger/block"
+	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -16,22 +19,35 @@ const youngFor = 24 * time.Hour
 
 // yieldsTo reports whether the ledger is live but young, and has the id of the one that made a backup. Once it has adopted one,
 // it yields only to others from before then that have learned for no less long, which its own early backups have not.
-func (s service) yieldsTo(ctx context.Context, end *ebbv1.ScanEnd) bool {
+// It fails if the upload is not that backup's, since such a ledger would otherwise decline it with no second try.
+func (s service) yieldsTo(ctx context.Context, end *ebbv1.ScanEnd) (bool, error) {
 	m, now := s.machine.meta.Load(), s.surelyNow()
-	if end.GetMadeBy() != s.Info().FoundedAs || m.Stamp == 0 || s.group.CatchUp(ctx) != nil {
-		return false
+	if end.GetMadeBy() != s.Info().FoundedAs || m.Stamp == 0 || bytes.Equal(end.GetEstimatorsSha256(), ledgerclient.EmptyBackup().EstimatorsSha256) {
+		return false, nil
 	}
-	backup := newEstimators()
+	if err := s.group.CatchUp(ctx); err != nil {
+		return false, s.unavailable(err)
+	}
+	var saved []byte
 	var at int64
 	var adopted time.Duration
-	err := s.group.View(ctx, func(_ context.Context, db pebble.Reader) error {
+	err := s.group.View(ctx, func(_ context.Context, db pebble.Reader) (err error) {
 		if errors.Is(get(db, tableDate.key(), decode(new(int64))), pebble.ErrNotFound) && m.Clock <= youngFor {
 			at = now
 		}
-		saved, err := uploaded(db)
-		return errors.Join(err, backup.decode(saved), getIfPresent(db, resumedKey(), decode(&at)), getIfPresent(db, adoptedClockKey(), decode(&adopted)))
+		saved, err = uploaded(db)
+		return errors.Join(err, getIfPresent(db, resumedKey(), decode(&at)), getIfPresent(db, adoptedClockKey(), decode(&adopted)))
 	})
-	return err == nil && end.GetNewest() <= at && now-at <= int64(youngFor.Seconds()) && backup.clock() >= adopted
+	switch sum := sha256.Sum256(saved); {
+	case err != nil:
+		return false, s.unavailable(err)
+	case end.GetNewest() > at || now-at > int64(youngFor.Seconds()):
+		return false, nil
+	case !bytes.Equal(sum[:], end.GetEstimatorsSha256()):
+		return false, errCrossed
+	}
+	backup := newEstimators()
+	return backup.decode(saved) == nil && backup.clock() >= adopted, nil
 }
 
 // resumedKey is that of the Unix time when the ledger first went on from a backup's estimators.

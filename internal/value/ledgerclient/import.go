@@ -41,10 +41,15 @@ func (c *Client) RestoreParts(ctx context.Context, read func(give func(*ebbv1.Sc
 	return c.restore(ctx, RestoreOptions{}, func(visit partVisitor) error { return read(visit) })
 }
 
-// DoubtGains lets only later records end a withdrawal. It restores a backup that holds nothing, which the ledger declines.
-func (c *Client) DoubtGains(ctx context.Context) error {
+// EmptyBackup returns all of a backup that holds nothing. A ledger declines it, and then lets only later records end a withdrawal.
+func EmptyBackup() *ebbv1.ScanEnd {
 	nothing := sha256.Sum256(nil)
-	end := &ebbv1.ScanPart{Part: &ebbv1.ScanPart_End{End: &ebbv1.ScanEnd{EstimatorsSha256: nothing[:]}}}
+	return &ebbv1.ScanEnd{EstimatorsSha256: nothing[:]}
+}
+
+// DoubtGains lets only later records end a withdrawal.
+func (c *Client) DoubtGains(ctx context.Context) error {
+	end := &ebbv1.ScanPart{Part: &ebbv1.ScanPart_End{End: EmptyBackup()}}
 	return sendUncrossed(ctx, []*ebbv1.ScanPart{end}, c.restorer(ctx, new(ebbv1.RestoreResponse)))
 }
 
