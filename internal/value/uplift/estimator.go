@@ -48,12 +48,6 @@ func New(missingIsZero bool) *Estimator {
 	}
 }
 
-// Restored says that e came from a backup. A plan may have done harm since that was made, so only later records can acquit it.
-func (e *Estimator) Restored() { e.RestoredAt(e.now) }
-
-// RestoredAt is Restored for a given time.
-func (e *Estimator) RestoredAt(at time.Duration) { e.restored = max(e.restored, at) }
-
 // Observe adds a record that arrived at now, on any steady clock. It is as old as its arrival,
 // not its assignment, so that outcomes which always come late still count.
 func (e *Estimator) Observe(now time.Duration, record *Record) {
@@ -204,14 +198,15 @@ func (e *Estimator) Estimates() *ebbv1.Estimates {
 			v := w.Cohorts.judge(e.now, readings[i].since.From, w.outcomes(c.OutcomeSpan.usual()), segments[cell.plan()], anyHarm)
 			estimate.HarmUnproven, estimate.HarmsServed = !v.proven, v.proven && v.hurts
 			shortfall := w.Cohorts.selection()
-			estimate.Unproven = estimate.Unproven || readings[i].stale || estimate.HarmsServed || shortfall > 0 && estimate.Low <= shortfall
+			stale := readings[i].stale || e.restored > 0 && !w.Cohorts.helpsAfter(e.now, e.restored)
+			estimate.Unproven = estimate.Unproven || stale || estimate.HarmsServed || shortfall > 0 && estimate.Low <= shortfall
 			estimate.Premature = !v.loses && (estimate.Uplift < 0 && !v.settled || estimate.High < 0)
 			if !e.missingIsZero {
 				estimate.Bias = w.Own.Answers.biasAmong(&e.segmentOf(cell).Answers, readings[i].uneven || w.Gaps.beyond(runningUnevenSigmas))
 				estimate.Suspect = w.Gaps.beyond(suspectSigmas)
 				if estimate.Bias == ebbv1.Bias_BIAS_UNEVEN {
 					sure := readings[i].despite(w.outcomes(c.OutcomeSpan.usual()), c.Y/c.N)
-					estimate.HelpsAnyway, estimate.HarmsAnyway = sure.Low > shortfall && !readings[i].stale, sure.High < 0 && v.proven
+					estimate.HelpsAnyway, estimate.HarmsAnyway = sure.Low > shortfall && !stale, sure.High < 0 && v.proven
 				}
 			}
 			out.Estimates = append(out.Estimates, estimate)

@@ -152,6 +152,7 @@ func (g guardrail) likely(s score) extremes {
 // mirror turns gains into losses. A cohort's replies count only as far as their outcomes are due.
 func (g guardrail) mirror(now time.Duration, c *cohorts) *cohorts {
 	mirrored, arrivals, heard := g.mirrored, c.arrivals(now), !g.missingIsZero
+	later := c.after(now, g.restored)
 	mirrored.copyFrom(c)
 	for i, own := range slices.Backward(c.List) {
 		s, due := &mirrored.List[i].Score, arrivals.due(now, &own)
@@ -160,7 +161,7 @@ func (g guardrail) mirror(now time.Duration, c *cohorts) *cohorts {
 		}
 		s.Reach *= arrivals.overall(due)
 		// Recording may have stopped, if no later control shows that it went on.
-		if !heard || g.restored > 0 && own.Opened <= g.restored {
+		if !heard || !later(&own) {
 			*s = score{Weight: s.Weight, Assigned: s.Assigned}
 		}
 		heard = heard || own.Score.Controls.Outcomes > 0

@@ -63,3 +63,44 @@ func TestOnlyAProofOfHarmFromLiveRecordsOutlastsARestore(t *testing.T) {
 		}
 	}
 }
+
+func TestLateRecordsOfRequestsFromBeforeARestoreAcquitNoPlan(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ missingIsZero, noticesLost bool }{{false, false}, {true, false}, {false, true}, {true, true}} {
+		s := newStream(1, c.missingIsZero, 1)
+		s.Probability = 0.5
+		s.run(60)
+		backup := s.Clone()
+		var late []uplift.Record
+		s.post = func(r *uplift.Record) bool {
+			late = append(late, *r)
+			return false
+		}
+		if s.run(20); c.noticesLost { // Their outcomes are then the first news of those requests.
+			s.Estimator = backup
+		}
+		s.RestoredAt(s.now)
+		acquitted := func() (ofHarm, ofGuardrail bool) {
+			e, verdicts := s.estimate(t), s.Guardrails(map[string]float64{"p": 0.1})
+			return !e.Unproven && e.Low > 0 || e.HelpsAnyway, len(verdicts) > 0 && verdicts[0].Kept
+		}
+		s.post, s.gain = nil, -0.11
+		s.run(5)
+		for _, r := range late {
+			r.First = c.noticesLost
+			s.Observe(s.now, &r)
+		}
+		for second := range 20 {
+			s.run(1)
+			if ofHarm, ofGuardrail := acquitted(); ofHarm || ofGuardrail {
+				t.Errorf("%+v: after %d s, a harmful plan is acquitted of harm: %v, and of a broken guardrail: %v", c, second+1, ofHarm, ofGuardrail)
+				break
+			}
+		}
+		s.gain = 1
+		s.run(60)
+		if ofHarm, ofGuardrail := acquitted(); !ofHarm || !ofGuardrail {
+			t.Errorf("%+v: a later gain acquits it of harm: %v, and of a broken guardrail: %v", c, ofHarm, ofGuardrail)
+		}
+	}
+}
