@@ -148,7 +148,9 @@ func (b *Brain) Merge(now mono.Time, more *pb.Belongings) {
 	b.unshelveCuts()
 	b.restrain(now, more)
 	b.traffic.features.Adopt(now, more.Features)
-	b.stale = true
+	if b.stale = true; len(more.Withdrawals) > 0 {
+		b.command(now, true)
+	}
 }
 
 // restrain adds withdrawals and cuts to those that the service has. A cut holds only for the version that it was made for.

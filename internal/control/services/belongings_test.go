@@ -212,6 +212,17 @@ func TestASuccessorServesNoPlanThatAnImportHasJustWithdrawn(t *testing.T) {
 	}
 }
 
+func TestAnImportedWithdrawalIsPushedAtOnce(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, twoServices, "a", "b")
+	w.run(3 * time.Second)
+	w.all.Inherit(w.now, &pb.InheritRequest{Withdrawals: []*pb.SavedWithdrawal{{Plan: "a"}}}, 1)
+	changes, _ := w.all.Advance(w.now)
+	if !slices.ContainsFunc(changes, func(c Change) bool { return c.Service == "a" && c.Cut && c.Terms.Segments[0].Plans[0].Ceiling == 0 }) {
+		t.Errorf("it is not pushed among the %d changes", len(changes))
+	}
+}
+
 func TestAnImportedGuardrailJoinsAWithdrawalForHarm(t *testing.T) {
 	w := newWorld(t, guarded)
 	w.all.Inherit(w.now, &pb.InheritRequest{Withdrawals: []*pb.SavedWithdrawal{{Plan: "a"}}}, 1)
