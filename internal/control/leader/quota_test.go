@@ -1,9 +1,11 @@
 package leader_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/knownbug"
 	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/control/fanout"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -183,4 +185,57 @@ func TestCappedPlansResumeWithin2SecondsOfLosingTheirRelay(t *testing.T) {
 			})
 		}
 	}
+}
+
+// loseLeaderAndRelay has the first relay admit plans under a cap of 20 a second, and calls lose. The second then gets them too,
+// and a successor is elected 0.5 s later. It returns the longest time in which the second admitted none.
+func (f *fleet) loseLeaderAndRelay(lose, check func()) (gap time.Duration) {
+	plan, last := drawing("deep", capPerSecond/20), f.now
+	dispatch := func(r *relay) {
+		f.every(&r.process, 10*time.Millisecond, func() {
+			if r.Quota().Begin(f.clock(&r.process), plan) == ebbv1.Verdict_VERDICT_ADMITTED {
+				if r.Quota().End(f.clock(&r.process), plan); r == f.relays[1] {
+					last = f.now
+				}
+			}
+		})
+	}
+	dispatch(f.relays[0])
+	f.run(8*time.Second, nil)
+	lose()
+	dispatch(f.relays[1])
+	last = f.now
+	f.run(500*time.Millisecond, nil)
+	f.elect()
+	f.run(10*time.Second, func() {
+		gap = max(gap, f.now-last)
+		check()
+	})
+	return gap
+}
+
+// This test is expected to fail: journal/bugs/bug-capped-plans-wait-for-new-leader.md.
+func TestCappedPlansResumeWithin2SecondsOfLosingARelayThatAlsoLed(t *testing.T) {
+	t.Parallel()
+	settled(t, 1, true, func(f *fleet, fail func(string, ...any)) {
+		gap := f.loseLeaderAndRelay(func() { f.relays[0].frozen, f.leader.frozen, f.leader = forever, forever, nil }, func() {})
+		knownbug.Shows(t, gap > 2*time.Second, fmt.Sprintf("none is admitted for %v", gap))
+	})
+}
+
+// To the successor, this looks the same as their death.
+func TestACapHoldsWhileARelayIsCutOffWithItsLeader(t *testing.T) {
+	t.Parallel()
+	settled(t, 1, true, func(f *fleet, fail func(string, ...any)) {
+		var deposed *controller
+		var cut, held time.Duration
+		f.loseLeaderAndRelay(func() { deposed, f.leader, cut = f.leader, nil, f.now }, func() {
+			if f.relays[0].leader = deposed; f.slices() > capPerSecond*1.000001 {
+				fail("the slices add up to %v", f.slices())
+			} else if f.relaySlices(f.relays[1]) > 0.9*capPerSecond {
+				held = f.now - cut
+			}
+		})
+		t.Logf("it held over nine tenths of the cap for %v", held)
+	})
 }
