@@ -9,7 +9,6 @@ import (
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/base/spelling"
 	"github.com/lanternfeed/ebb/internal/control/cells"
-	"github.com/lanternfeed/ebb/internal/control/meter"
 	"github.com/lanternfeed/ebb/internal/ops/config"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -70,12 +69,8 @@ func (b *Brain) zoneCause(zone string) cause {
 // learnQueued compares a store's usual reads with its slowest, which met full windows. If the windows were always full, all would
 // be so slow. So a limit, which keeps reads quick, would otherwise be a share of more turns than the store could ever give.
 func (p *pool) learnQueued() {
-	var reads meter.Sketch
-	for _, step := range p.store.reads {
-		reads.MergeProto(step)
-	}
-	if reads.Count() > 0 {
-		p.queued = 1 - ratio(reads.Quantile(0.5).Seconds(), reads.Quantile(0.99).Seconds())
+	if s := &p.store; s.p99 > 0 {
+		p.queued = 1 - ratio(s.median.Seconds(), s.p99.Seconds())
 	}
 }
 

@@ -56,3 +56,14 @@ func TestAStoreProtectsAQuickReaderWhoseRequestsAreExcluded(t *testing.T) {
 		t.Error("status lacks the excluded requests, or they have a cutoff")
 	}
 }
+
+func TestALimitShortensOnlyTheWaitThatAReadMayHave(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, onAStore)
+	w.rate = 600
+	whole := w.runReaders(6*time.Second, 2*time.Millisecond, 1)
+	w.brain.SetLimit(w.now, 0.2)
+	want := 2 + 0.2*(whole-2)
+	w.within("a slow read, where reads take 2 ms", w.runReaders(time.Second, 2*time.Millisecond, 1), 0.9*want, 1.1*want)
+	w.within("one where they take too long for no limit", w.runReaders(6*time.Second, 16*time.Millisecond, 1), 4.1, 6)
+}

@@ -23,6 +23,9 @@ type storeState struct {
 	windows, limit, flight, admitted, refused float64
 	reads                                     []*pb.Sketch // of the last steps
 
+	// Of those reads:
+	quickest, median, p99 time.Duration
+
 	distance window.Distance
 }
 
@@ -46,25 +49,30 @@ func (s *storeState) learn(elapsed time.Duration, r *pb.StoreReport) {
 	s.windows, s.limit, s.flight = s.windows*keep+r.GetWindowSeconds(), s.limit*keep+r.GetLimitSeconds(), s.flight*keep+r.GetFlightSeconds()
 	s.admitted, s.refused = s.admitted*keep+float64(r.GetAdmitted()), s.refused*keep+float64(r.GetRefused())
 	s.reads = keepLast(append(s.reads, r.GetReads()), int(statusMemory/step))
+	var reads meter.Sketch
+	for _, step := range s.reads {
+		reads.MergeProto(step)
+	}
+	s.quickest, s.median, s.p99 = reads.Quantile(0), reads.Quantile(0.5), reads.Quantile(0.99)
 }
 
 // slowRead is how long a read of a store may take before its windows shrink.
 func (b *Brain) slowRead(p *pool) time.Duration { return b.slowReadFor(p, b.storeNeed(p.Name).PerTrip) }
 
+// slowReadFor lets an operator's limit shorten only the time beyond the quickest read. That read did not wait, so less work would not shorten it.
 func (b *Brain) slowReadFor(p *pool, span time.Duration) time.Duration {
-	slow := p.store.distance.SlowRead(span, min(p.share, b.allowed()))
+	d := &p.store.distance
+	whole := d.SlowRead(span, 1)
+	unqueued := min(max(p.store.quickest, d.SlowRead(span, 0)), whole)
+	slow := min(d.SlowRead(span, p.share), whole-time.Duration((1-b.allowed())*float64(whole-unqueued)))
 	return max(min(slow, cmp.Or(p.MaxDelay, slow)), time.Microsecond)
 }
 
 func (b *Brain) storeStatus(p *pool) *pb.StoreStatus {
 	s := &p.store
-	var reads meter.Sketch
-	for _, step := range s.reads {
-		reads.MergeProto(step)
-	}
 	status := &pb.StoreStatus{
 		Name: p.Name, Limit: ratio(s.limit, p.elapsed), InFlight: ratio(s.flight, p.elapsed), AdmittedPerS: ratio(s.admitted, p.elapsed),
-		ReadP50Ms: millis(reads.Quantile(0.5)), ReadP99Ms: millis(reads.Quantile(0.99)), SlowReadMs: millis(b.slowRead(p)),
+		ReadP50Ms: millis(s.median), ReadP99Ms: millis(s.p99), SlowReadMs: millis(b.slowRead(p)),
 		Price: named(b.out.Terms.GetPools(), p.Name).GetPrice(),
 	}
 	if s.refused >= 1 { // Counts that fade alike would keep their ratio after the last plan.
