@@ -2,12 +2,15 @@
 
 import contextlib
 import http.client
+import os
+import signal
 import socket
 import subprocess
 import sys
 
 import pytest
 from conftest import PATIENCE, PATIENT
+from test_outcomes import until
 
 from ebb import _wire
 
@@ -45,12 +48,13 @@ async def asgi(scope, receive, send):
 """
 GUNICORN = "gunicorn service:app --bind fd://{fd} --no-control-socket"
 UWSGI = "uwsgi --enable-threads --die-on-term --module service:app --http-socket fd://{fd}"
+MASTER_BEGAN = "master-began"  # Until then uWSGI ignores SIGTERM, though its worker may be serving.
 SERVERS = {
     "gunicorn": GUNICORN,
     "gunicorn's threads": GUNICORN + " --threads 4",
     "gunicorn's gevent": GUNICORN + " --worker-class gevent",
     "uvicorn": "uvicorn service:asgi --fd {fd} --lifespan off",
-    "uwsgi": UWSGI + " --master",
+    "uwsgi": UWSGI + f" --master --hook-master-start mkdir:{MASTER_BEGAN}",
     "uwsgi with no master": UWSGI,
 }
 
@@ -63,12 +67,16 @@ def serving(server, spool, monkeypatch, agent):
     with socket.create_server(("127.0.0.1", 0)) as port:
         command = SERVERS.get(server, server).format(fd=port.fileno()).split()
         caller = http.client.HTTPConnection(*port.getsockname(), timeout=PATIENCE)
-        with subprocess.Popen(command, cwd=spool, pass_fds=[port.fileno()]) as process:
+        with subprocess.Popen(command, cwd=spool, pass_fds=[port.fileno()], start_new_session=True) as process:
             try:
-                yield caller
-            finally:
-                caller.close()
+                with contextlib.closing(caller):
+                    yield caller
+                until(lambda: "--master" not in command or (spool / MASTER_BEGAN).exists())
                 process.terminate()
+                process.wait(3 * PATIENCE)
+            finally:
+                if process.returncode is None:
+                    os.killpg(process.pid, signal.SIGKILL)
 
 
 @pytest.mark.parametrize("server", SERVERS)
