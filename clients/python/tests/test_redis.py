@@ -7,6 +7,7 @@ import random
 import socket
 import subprocess
 import tempfile
+import threading
 import time
 
 import pytest
@@ -468,3 +469,126 @@ def test_only_a_batcher_that_outlives_its_plan_moves_to_baselines_pool(
     meanwhile(lambda: (agent.accept(), agent.start_plan(max_wait=0.001)))
     used, ration = asyncio.run(main())
     assert set(used) in ({pool}, {pool.encode()}) and ration == 4, "it costs the plan's ration once"
+
+
+@pytest.fixture(scope="module")
+def troubled():
+    """Gives the options of clients whose servers fail, each in its own way."""
+
+    def drop(listener, at):
+        with contextlib.suppress(OSError):
+            while True:
+                with listener.accept()[0] as conn:
+                    while (asked := conn.recv(4096)) and at not in asked:
+                        conn.sendall(b"+OK\r\n" * asked.count(b"CLIENT"))
+
+    with tempfile.TemporaryDirectory() as folder, contextlib.ExitStack() as stack:
+        for name, at in ("proxy", b""), ("lossy", b"fill"):
+            listener = stack.enter_context(socket.create_server(f"{folder}/{name}", family=socket.AF_UNIX))
+            stack.callback(listener.shutdown, socket.SHUT_RDWR)
+            threading.Thread(target=drop, args=(listener, at), daemon=True).start()
+        command = ["redis-server", "--port", "0", "--unixsocket", "replica", "--replicaof", "127.0.0.1", "0"]
+        command += ["--replica-serve-stale-data", "no"]
+        server = stack.enter_context(subprocess.Popen(command, cwd=folder, stdout=subprocess.PIPE))
+        stack.callback(server.kill)
+        next(line for line in server.stdout if b"ready to accept" in line.lower())
+        yield lambda name: {"unix_socket_path": f"{folder}/{name}", "retry": None, "protocol": 2}
+
+
+FILLS = {
+    "read": (lambda s: s.get("fill"), b"1", b"1"),
+    "reads": (lambda s: s.pipeline(transaction=False).get("fill").strlen("fill").execute(), [b"1", 1], b"1"),
+    "write": (lambda s: s.incr("fill"), 2, b"2"),
+    "transaction": (lambda s: s.pipeline().get("fill").incr("fill").execute(), [b"1", 2], b"2"),
+}
+
+
+@pytest.fixture
+def share(agent, options, troubled):
+    """Runs `fill(store)` in a plan whose server is in trouble. Returns the task's value or error, and the plan's."""
+
+    def judge():
+        request = agent.start_plan()
+        _, f = agent.expect(_wire.RETURN)
+        agent.result(request, "failed")
+        return (f.integer(), f.text())[1]
+
+    async def main(library, trouble, fill, wait=asyncio.shield):
+        servers, tasks = iter([options, troubled(trouble)]), []
+        store = ebb.redis.store("features", lambda: library.Redis(**next(servers)))
+
+        async def plan():
+            tasks.append(asyncio.create_task(asyncio.to_thread(fill, store) if library is redis else work()))
+            await wait(tasks[0])
+
+        async def work():
+            return await fill(store)
+
+        await got(store.set("fill", 1))
+        async with ebb.aio.Client(agent.address) as client:
+            await asyncio.to_thread(agent.accept)
+            await client.wait_for_agent(PATIENCE)
+            result = await client.do(ebb.Request(), lambda: asyncio.to_thread(judge), {"heavy": plan})
+            (value,) = await asyncio.gather(*tasks, return_exceptions=True)
+        kept = await got(store.get("fill"))
+        await got(store.close() if library is redis else store.aclose())
+        return value, kept, result.value
+
+    return lambda *args, **options: asyncio.run(main(*args, **options))
+
+
+@pytest.mark.parametrize("library", [redis, redis.asyncio], ids=["threads", "asyncio"])
+@pytest.mark.parametrize("trouble", ["dead", "proxy", "replica", "lossy"])
+@pytest.mark.parametrize("fill", FILLS)
+def test_shared_work_that_the_plans_client_fails_goes_to_baselines_unless_it_may_have_written(
+    share, library, trouble, fill
+):
+    work, want, want_kept = FILLS[fill]
+    value, kept, failure = share(library, trouble, work)
+    assert failure
+    if trouble == "lossy" and want_kept != b"1":
+        assert isinstance(value, redis.ConnectionError) and kept == b"1"
+    else:
+        assert (value, kept) == (want, want_kept)
+
+
+@pytest.mark.parametrize("library", [redis, redis.asyncio], ids=["threads", "asyncio"])
+def test_a_plans_own_read_never_goes_to_baselines_client(share, library):
+    value, _, failure = share(library, "dead", FILLS["read"][0], wait=lambda task: task)
+    assert failure and isinstance(value, redis.ConnectionError)
+
+
+def test_shared_reads_that_baseline_has_not_joined_take_one_of_its_connections_at_a_time(share):
+    value, _, failure = share(redis.asyncio, "dead", lambda s: asyncio.gather(*(s.get("fill") for _ in range(8))))
+    assert failure and value == [b"1"] * 8
+
+
+def test_a_baseline_that_joins_a_read_gets_its_answer_though_the_plans_server_dies(agent, meanwhile, options):
+    async def main(path):
+        asked, shared = asyncio.Future(), []
+        servers = iter([options, {"unix_socket_path": path, "retry": None}])
+        store = ebb.redis.store("features", lambda: redis.asyncio.Redis(**next(servers)))
+
+        async def plan():
+            shared.append(asyncio.create_task(store.echo("a")))
+            await asyncio.shield(shared[0])
+
+        async def baseline():
+            asyncio.get_running_loop().call_soon((await asked).close)
+            return await shared[0]
+
+        server = await asyncio.start_unix_server(lambda _, writer: asked.set_result(writer), path)
+        async with server, ebb.aio.Client(agent.address) as client, store:
+            await client.wait_for_agent(PATIENCE)
+            return (await client.do(ebb.Request(), baseline, {"heavy": plan})).value
+
+    meanwhile(lambda: (agent.accept(), agent.start_plan(max_wait=0.001), agent.expect(_wire.WORKED)))
+    with tempfile.TemporaryDirectory() as folder:
+        assert asyncio.run(main(folder + "/dying")) == b"a"
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/bug-dead-replica-fails-pythons-shared-read.md"
+)
+def test_a_shared_pipeline_that_watches_keys_is_answered_though_the_plans_server_is_dead(share):
+    assert share(redis, "dead", lambda s: s.transaction(lambda batch: batch.get("fill"), "fill"))[0] == []

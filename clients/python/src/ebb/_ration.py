@@ -1,6 +1,7 @@
 """Keeps a plan from starting while the work that it shares with baseline, or leaves behind, does harm."""
 
 import logging
+import threading
 
 from ._types import PlanError
 from .outcomes._guest import log
@@ -15,6 +16,7 @@ class Ration:
     def __init__(self, plan: str) -> None:
         self._left, self._plan = _AT_FIRST, plan
         self._stopped = ""  # why
+        self.borrowing = threading.Lock()  # is held by a read that went to baseline's connections unasked
 
     def admit(self) -> None:
         if self._stopped:

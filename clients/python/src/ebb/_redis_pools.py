@@ -2,11 +2,12 @@
 
 import copy
 import inspect
-from collections.abc import Callable
-from contextlib import nullcontext, suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, nullcontext, suppress
 from typing import Any, Protocol, TypeVar
 
 from ._plan import current
+from ._redis_again import Contact
 from ._redis_reads import Method, in_read
 from ._types import PlanEnded, PlanError
 
@@ -79,12 +80,24 @@ def _has_ended() -> bool:
     return scope is not None and not scope.run.time_left() and not scope.may_serve_baseline()
 
 
+@contextmanager
+def _noting_contact() -> Iterator[None]:
+    contact = in_read.get() or Contact()
+    try:
+        yield
+    except Exception:
+        contact.had_none_to_give = True
+        raise
+    contact.gave_a_connection = True
+
+
 def _guarded(admit: Callable[[], None], get_connection: Method, release: Method) -> Method:
     """Also keeps back a command whose plan has ended while it waited for a connection, or for its handshake."""
 
     def get(*args: object, **options: object) -> object:
         admit()
-        connection = get_connection(*args, **options)
+        with _noting_contact():
+            connection = get_connection(*args, **options)
         if _has_ended():
             release(connection)
             raise PlanEnded
@@ -96,7 +109,8 @@ def _guarded(admit: Callable[[], None], get_connection: Method, release: Method)
 def _guarded_async(admit: Callable[[], None], get_connection: Method, release: Method) -> Method:
     async def get(*args: object, **options: object) -> object:
         admit()
-        connection = await get_connection(*args, **options)
+        with _noting_contact():
+            connection = await get_connection(*args, **options)
         if _has_ended():
             await release(connection)
             raise PlanEnded

@@ -1,11 +1,13 @@
 """redis-py as a store that baseline and plans share. It needs no import of redis-py."""
 
+import functools
 import inspect
 from collections.abc import Callable
-from typing import Protocol, TypeVar, cast
+from typing import Any, Protocol, TypeVar, cast
 
 from . import _redis_pools
 from ._plan import current
+from ._redis_again import Again
 from ._redis_reads import Method, as_async_read, as_read, in_read
 
 __all__ = ["store"]
@@ -44,10 +46,11 @@ def store(name: str, connect: Callable[[], R]) -> R:
     def pipelines(new: Method) -> Method:
         def pipeline(*args: object, **options: object) -> object:
             batch = new(*args, **options)
-            for method in "execute", "immediate_execute_command":  # A cluster's pipeline may lack the second.
-                if send := getattr(batch, method, None):
+            again = functools.partial(_pipeline_again, client, batch, lambda: new(*args, **options))
+            for method, fallback in ("execute", again), ("immediate_execute_command", None):
+                if send := getattr(batch, method, None):  # A cluster's pipeline may lack the second.
                     send = send if current.get() else _outside_plans("a pipeline that was made outside it", send)
-                    setattr(batch, method, counted(name, send))
+                    setattr(batch, method, counted(name, send, fallback))
             return batch
 
         return pipeline
@@ -65,7 +68,8 @@ def store(name: str, connect: Callable[[], R]) -> R:
 
     for each in client, for_plans:
         vars(each)["pipeline"] = pipelines(each.pipeline)  # type: ignore[attr-defined]
-    methods = {"execute_command": counted(name, own("execute_command")), "pipeline": own("pipeline")}
+    again = functools.partial(_command_again, cast(_Cluster, client).execute_command)
+    methods = {"execute_command": counted(name, own("execute_command"), again), "pipeline": own("pipeline")}
     if is_async and hasattr(client, "nodes_manager"):
         _count_discovery(name, cast(_Cluster, client), cast(_Cluster, for_plans))
         methods["_execute_pipeline_by_slot"] = own("_execute_pipeline_by_slot")  # as for mget_nonatomic
@@ -74,6 +78,27 @@ def store(name: str, connect: Callable[[], R]) -> R:
     vars(client).update(methods)
     _close_together(client, for_plans, is_async)
     return client
+
+
+def _command_again(in_baseline: Method, /, *args: object, **options: object) -> Again | None:
+    if current.get() is None:  # Baseline's client is about to send it.
+        return None
+    return Again(args[:1], lambda: in_baseline(*args, **options))
+
+
+def _pipeline_again(client: Any, batch: Any, new: Method, /, *args: object, **options: object) -> Again | None:
+    """A pipeline forgets its commands as it fails. One that watches keys is bound to its connection."""
+    if hasattr(client, "nodes_manager") or batch.watching or batch.connection_pool is client.connection_pool:
+        return None
+    commands, scripts, is_transaction = list(batch.command_stack), set(batch.scripts), batch.explicit_transaction
+
+    def send() -> object:
+        twin = new()
+        twin.connection_pool = client.connection_pool
+        twin.command_stack, twin.scripts, twin.explicit_transaction = commands, scripts, is_transaction
+        return twin.execute(*args, **options)
+
+    return Again([words[0] for words, _ in commands], send)
 
 
 def _share_decoders(client: object, for_plans: object) -> None:
