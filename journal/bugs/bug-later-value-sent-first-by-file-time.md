@@ -10,6 +10,6 @@
 
 **Cost:** Each running process reads a file that another has left once more, and holds up to 100,000 values until those files are gone. Files of running processes are not read again. This was not timed.
 
-**Limits, from the code:** A file that another process is sending just then is not read, so between two senders the first to reach the ledger stands. Past 100,000 values, only the order of files is left.
+**Limits, from the code:** A file that another process was sending was not read, which [took another fix](bug-two-senders-send-later-value.md). Past 100,000 values, only the order of files is left.
 
 **Test:** `test_a_running_process_sends_the_first_value_in_files_that_others_leave`, and its namesake in Java.

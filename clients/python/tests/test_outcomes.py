@@ -223,6 +223,30 @@ def test_a_running_process_sends_the_first_value_in_files_that_others_leave(spoo
     assert sent == [b"1", b"1"]
 
 
+@pytest.mark.parametrize(("other", "want"), [("sends", b"1"), ("reads", b"1"), ("writes", b"2")])
+def test_the_first_value_is_read_from_any_file_that_has_no_writer(spool, other, want):
+    code = """if True:
+        import sys
+        from ebb.outcomes._folder import File
+        path, does = sys.argv[1:]
+        file = File(path, new=True)
+        file.append(b'1 {"token":"t","outcome":1}\\n')
+        if does != "writes":
+            file.close()
+            assert File(path).claim() if does == "sends" else File(path).is_left_over()
+        print(flush=True)
+        sys.stdin.read()
+    """
+    leftovers, sent = _leftovers.Leftovers(_folder.Folder()), []
+    leftovers.learn()
+    command = [sys.executable, "-c", code, spool / "1-d.outcomes", other]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        assert process.stdout.readline()
+        (spool / "2-d.outcomes").write_bytes(b'2 {"token":"t","outcome":2}\n')
+        assert leftovers.send(lambda batch: not sent.extend(leftovers.first_value(each).value for each in batch))
+    assert sent == [want] * (2 if other == "reads" else 1)
+
+
 def test_background_threads_import_nothing_so_a_fork_finds_no_module_locked(ledger):
     code = """if True:
         import ebb, sys, threading

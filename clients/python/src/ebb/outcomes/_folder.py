@@ -1,4 +1,4 @@
-"""The folder of spool files. A process locks a file while it writes or sends it, so any other file is left over."""
+"""The folder of spool files. A writer locks all of its file, and a sender locks the first byte of a left-over one."""
 
 import contextlib
 import itertools
@@ -10,8 +10,18 @@ import sys
 import tempfile
 import time
 from collections.abc import Iterator
+from typing import NamedTuple
 
 from ._guest import PerProcess
+
+
+class _Range(NamedTuple):
+    start: int
+    length: int  # Zero has no end.
+    shared: bool = False
+
+
+_TO_WRITE, _TO_SEND, _TO_READ = _Range(0, 0), _Range(0, 1), _Range(1, 1, shared=True)
 
 if sys.platform == "win32":
     import msvcrt
@@ -21,7 +31,7 @@ if sys.platform == "win32":
     def _user() -> int:
         return 0
 
-    def _lock(fd: int) -> None:
+    def _lock(fd: int, _: _Range) -> None:
         msvcrt.locking(fd, msvcrt.LK_NBLCK, 1)
 else:
     import fcntl
@@ -31,12 +41,13 @@ else:
 
     _F_OFD_SETLK = 37  # Some builds of Python lack its name.
 
-    def _lock(fd: int) -> None:
+    def _lock(fd: int, part: _Range) -> None:
         """Both kinds exclude Java's. Linux's also excludes this process's other interpreters, as under uWSGI."""
         if sys.platform == "linux":
-            fcntl.fcntl(fd, _F_OFD_SETLK, struct.pack("hhqqi4x", fcntl.F_WRLCK, os.SEEK_SET, 0, 0, 0))
+            kind = fcntl.F_RDLCK if part.shared else fcntl.F_WRLCK
+            fcntl.fcntl(fd, _F_OFD_SETLK, struct.pack("hhqqi4x", kind, os.SEEK_SET, part.start, part.length, 0))
         else:
-            os.lockf(fd, os.F_TLOCK, 0)
+            fcntl.lockf(fd, fcntl.LOCK_NB | (fcntl.LOCK_SH if part.shared else fcntl.LOCK_EX), part.length, part.start)
 
 
 # The second and third kinds are those of 0.4, from Python and from Java.
@@ -55,7 +66,7 @@ class File:
         try:
             if new:  # It gets its name once it is locked.
                 self._fd = os.open(path + ".part", os.O_WRONLY | os.O_CREAT | os.O_EXCL | _PLAINLY, 0o600)
-                _lock(self._fd)
+                _lock(self._fd, _TO_WRITE)
                 os.rename(path + ".part", path)
             else:
                 self._fd = os.open(path, os.O_RDWR | _PLAINLY)
@@ -65,8 +76,15 @@ class File:
 
     def claim(self) -> bool:
         """Reports whether the file is left over, and if so keeps other processes from sending it."""
+        return self._try_lock(_TO_SEND)
+
+    def is_left_over(self) -> bool:
+        """Reports whether the file has no writer. Another process may be sending it."""
+        return self._try_lock(_TO_READ)
+
+    def _try_lock(self, part: _Range) -> bool:
         try:
-            _lock(self._fd)
+            _lock(self._fd, part)
         except (BlockingIOError, PermissionError):
             return False
         return True

@@ -49,7 +49,7 @@ class Leftovers:
         """Reads what others have left since. Files overlap in time, so no order of sending them would do."""
         for path in paths:
             with contextlib.suppress(OSError), contextlib.closing(File(path)) as file:
-                if file.size() != self._learned.get(path) and file.claim():
+                if file.size() != self._learned.get(path) and file.is_left_over():
                     self._learn_file(file)
 
     def _learn_file(self, file: File) -> None:

@@ -101,7 +101,7 @@ final class Leftovers {
 
   private void learn(Path path, boolean onlyIfLeftOver) {
     try (SpoolFile file = SpoolFile.open(path)) {
-      if (file == null || learned.getOrDefault(path, -1L) == file.size() || onlyIfLeftOver && !file.claim()) {
+      if (file == null || learned.getOrDefault(path, -1L) == file.size() || onlyIfLeftOver && !file.isLeftOver()) {
         return;
       }
       learned.put(path, file.size());

@@ -16,7 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 
-/** An open spool file. A process locks a file while it writes or sends it, so any other file is left over. */
+/** An open spool file. A writer locks all of its file, and a sender locks the first byte of a left-over one. */
 final class SpoolFile implements Closeable {
   /** A line of the file, and where it begins. */
   record Line(long at, String text) {}
@@ -48,7 +48,7 @@ final class SpoolFile implements Closeable {
     try {
       Set<StandardOpenOption> anew = Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
       file.channel = FileChannel.open(part, anew, attributes);
-      file.claim();
+      file.tryLock(0, Long.MAX_VALUE, false);
       Files.move(part, path);
       return file;
     } catch (IOException error) {
@@ -83,8 +83,17 @@ final class SpoolFile implements Closeable {
 
   /** Returns whether the file is left over, and if so keeps other processes from sending it. */
   boolean claim() throws IOException {
+    return tryLock(0, 1, false);
+  }
+
+  /** Returns whether the file has no writer. Another process may be sending it. */
+  boolean isLeftOver() throws IOException {
+    return tryLock(1, 1, true);
+  }
+
+  private boolean tryLock(long start, long length, boolean shared) throws IOException {
     try {
-      return channel.tryLock() != null;
+      return channel.tryLock(start, length, shared) != null;
     } catch (OverlappingFileLockException byThisProcess) { // A host may have replaced the system properties.
       return false;
     }

@@ -134,6 +134,46 @@ final class OutcomesTest {
     check(sent.stream().map(leftovers::firstValue).map(Outcome::value).toList(), List.of("1", "1"));
   }
 
+  /** Writes a first value, and holds its file as its writer or as a sender until its input ends. */
+  static final class Holder {
+    public static void main(String[] args) throws IOException {
+      Path path = Path.of(args[0]);
+      SpoolFile file = SpoolFile.create(path);
+      file.append("1 {\"token\":\"t\",\"outcome\":1}\n");
+      if (args[1].equals("sends")) {
+        file.close();
+        file = SpoolFile.open(path);
+        check(file.claim(), true);
+      }
+      System.out.println("held");
+      System.in.read();
+      file.close();
+    }
+  }
+
+  private List<String> valuesSentBesideAProcessThat(String does) throws Exception {
+    List<Outcome> sent = new CopyOnWriteArrayList<>();
+    Leftovers leftovers = new Leftovers(new SpoolFolder(folder, true), sent::addAll);
+    leftovers.learn();
+    Process other = java(Holder.class.getName(), folder.resolve("1-a.outcomes").toString(), does).start();
+    try {
+      check(other.inputReader().lines().anyMatch("held"::equals), true);
+      Files.writeString(folder.resolve("2-a.outcomes"), "2 {\"token\":\"t\",\"outcome\":2}\n");
+      check(leftovers.sendAll(), true);
+    } finally {
+      other.destroyForcibly().waitFor();
+    }
+    return sent.stream().map(leftovers::firstValue).map(Outcome::value).toList();
+  }
+
+  void testTheFirstValueIsReadFromAFileThatAnotherProcessIsSending() throws Exception {
+    check(valuesSentBesideAProcessThat("sends"), List.of("1"));
+  }
+
+  void testARunningWritersFileIsNeitherReadAgainNorSent() throws Exception {
+    check(valuesSentBesideAProcessThat("writes"), List.of("2"));
+  }
+
   void testReadingSavedValuesIsNoStall() throws Exception {
     save("1-a.outcomes", 1);
     CompletableFuture<Boolean> answer = new CompletableFuture<>();
@@ -305,10 +345,14 @@ final class OutcomesTest {
   }
 
   private int runJava(String... arguments) throws IOException, InterruptedException {
+    return java(arguments).inheritIO().start().waitFor();
+  }
+
+  private ProcessBuilder java(String... arguments) {
     String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
-    ProcessBuilder service = new ProcessBuilder(java, "-cp", System.getProperty("java.class.path")).inheritIO();
+    ProcessBuilder service = new ProcessBuilder(java, "-cp", System.getProperty("java.class.path"));
     service.command().addAll(List.of(arguments));
     service.environment().put("EBB_SPOOL", folder.toString());
-    return service.start().waitFor();
+    return service;
   }
 }
