@@ -55,9 +55,10 @@ func (r *recorder) Append(sender context.Context, entries []*pb.LedgerEntry) ([]
 	ctx, cancel := context.WithCancel(peer.ReturnForeign(r.ctx))
 	r.busy.Add(1)
 	go func() {
-		defer r.busy.Add(-1)
 		defer cancel()
-		done <- r.logged(entries, r.recordAll(ctx, entries, outcomes, statuses))
+		err := r.logged(entries, r.recordAll(ctx, entries, outcomes, statuses))
+		r.busy.Add(-1) // A batch that has been answered holds up no drain.
+		done <- err
 	}()
 	select {
 	case err := <-done:
