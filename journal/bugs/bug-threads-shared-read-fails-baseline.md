@@ -19,9 +19,11 @@ Under gunicorn with two workers, 12 callers and one hot key:
 
 So the failure is rarer, and not gone. With threads, 1,180 plans were served before both workers had stopped, against 16,390 for two stops in the four later runs. Those two were not traced.
 
+A baseline that [awaits the future on a loop](bug-wrapped-future-fails-baseline.md) counts too.
+
 **Cost:** Once a plan has run, each new `Condition` in the process takes about 0.4 µs more.
 
-**Left:** A baseline that begins to wait just after the error is raised, or through `asyncio.wrap_future` (3 of 1,374 requests failed). A future that the plan did not make. gevent's events, which are compiled classes.
+**Left:** A baseline that begins to wait just after the error is raised. A future that the plan did not make. gevent's events, which are compiled classes.
 No rule closes the first. When Ebb must decide, nobody waits, and the plan has made the same calls as one that shares nothing. Only making every refused read would help, which ends the store's limit. So the service must still run the fill with `contextvars.Context().run`, as a Go service must [detach its context](bug-detached-fill-fails-baseline.md).
 Treating every unset future of a plan's as shared was rejected: a plan that waits for a slow batcher would read on past its end.
 

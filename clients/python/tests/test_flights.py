@@ -1,5 +1,6 @@
 """Single flights on threads: one read, whose result or error goes to every request that waits for it."""
 
+import asyncio
 import concurrent.futures
 import contextlib
 import contextvars
@@ -82,6 +83,34 @@ def test_a_read_that_baseline_waits_for_is_made_without_its_turn(agent, client, 
         agent.result(request, "late")
     assert result.result().value == "features"
     assert agent.expect(_wire.RETURN)[1].integer() == 1, "the plan fails instead"
+
+
+@pytest.mark.parametrize("gives_up", [False, True])
+def test_a_read_is_made_without_its_turn_while_baseline_awaits_it_on_a_loop(agent, client, meanwhile, gives_up):
+    flights, joined, made = queue.SimpleQueue(), threading.Event(), []
+
+    def plan():
+        flights.put(flight := concurrent.futures.Future())
+        flight.set_running_or_notify_cancel()
+        assert joined.wait(PATIENCE)
+        lead(flight, lambda: made.append(a_read_on_a_thread()))
+
+    async def baseline():
+        wrapper = asyncio.wrap_future(flights.get(timeout=PATIENCE))
+        if gives_up:
+            wrapper.cancel()
+            await asyncio.sleep(0)
+        joined.set()
+        return gives_up or await wrapper
+
+    agent.gives_turns = False
+    result = meanwhile(do, client, plan, lambda: asyncio.run(baseline()))
+    request = agent.start_plan()
+    refuse(agent)
+    assert agent.expect(_wire.RETURN)[1].integer() == 1
+    agent.result(request, "failed")
+    result.result()
+    assert made == ([] if gives_up else ["features"])
 
 
 def test_a_plan_whose_shared_reads_keep_going_without_a_turn_rests(agent, client, meanwhile):

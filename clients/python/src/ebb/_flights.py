@@ -3,6 +3,7 @@
 The standard library's futures, events and queues all wait on a Condition.
 """
 
+import asyncio
 import functools
 import threading
 from collections.abc import Collection
@@ -15,11 +16,15 @@ from ._plan import current
 from ._read import baseline_reads
 
 
+def in_baseline() -> bool:
+    return baseline_reads.get() is not None and current.get() is None
+
+
 class _PlansCondition(Condition):
     blocked: Collection[set[int]]
 
     def wait(self, timeout: float | None = None) -> bool:
-        if baseline_reads.get() is None or current.get() is not None:
+        if not in_baseline():
             return super().wait(timeout)
         try:
             for each in self.blocked:
@@ -41,6 +46,18 @@ def note_waiter(waiter: Any, jobs: "Collection[Future[Any]]") -> None:
     blocked = [each for job in jobs for each in getattr(job._condition, "blocked", ()) if not job.done()]
     if blocked:
         _mark(getattr(waiter.event, "_cond", None), blocked)  # gevent's has none.
+
+
+def note_wrapper(wrapper: "asyncio.Future[Any]", job: "Future[Any]") -> None:
+    """A baseline on a loop blocks no thread, but awaits what `asyncio.wrap_future` has made."""
+    for each in getattr(getattr(job, "_condition", None), "blocked", ()):  # A subclass may lack it.
+        each.add(id(wrapper))
+
+        def stop_waiting(_: object, blocked: set[int] = each) -> None:
+            blocked.discard(id(wrapper))
+
+        wrapper.add_done_callback(stop_waiting)
+        job.add_done_callback(stop_waiting)
 
 
 def watch() -> None:

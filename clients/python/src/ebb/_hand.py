@@ -21,7 +21,7 @@ class Hand:
         self.awaited = loop is None  # by the plan
         self.asked = False  # whether a plan has asked how the task ended, which it may do without ever waiting
         self.shielded = self.has_callback = self.joined_by_baseline = self.began_in_time = False
-        self.blocked_baselines: set[int] = set()  # their threads, each waiting on a future or event that this has made
+        self.blocked_baselines: set[int] = set()  # the ids of those that wait on a future or event that this has made
         self.open_steps = 0
         self.other_waits = 0  # how often the task has waited for what is neither a step nor a task of a plan
         self._makers_other_waits = self._maker.other_waits if self._maker else 0

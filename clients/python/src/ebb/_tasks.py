@@ -9,7 +9,7 @@ from contextvars import Context, copy_context
 from types import FrameType
 from typing import Any, TypeVar
 
-from . import _cpu, _jobs
+from . import _cpu, _flights, _jobs
 from ._hand import Hand, in_hand, in_library, waiter_behind
 from ._plan import Run, current
 from ._types import PlanError
@@ -51,7 +51,10 @@ def _make_plans_jobs(kind: Any) -> None:
     def create_future(self: asyncio.AbstractEventLoop) -> object:
         if (scope := current.get()) and (caller := sys._getframe(1)).f_code is wrap_future:
             return _Job(caller.f_locals["future"], scope.run, self)
-        return earlier(self)
+        future = earlier(self)
+        if _flights.in_baseline() and (caller := sys._getframe(1)).f_code is wrap_future:
+            _flights.note_wrapper(future, caller.f_locals["future"])
+        return future
 
     kind.create_future = create_future
 
