@@ -372,6 +372,44 @@ def test_a_later_value_does_not_overtake_an_earlier_processes(agent, ledger, mon
     assert recorder.close() and {outcome["outcome"] for outcome in ledger.all} == {1}
 
 
+@pytest.fixture
+def idle_recorder(ledger, spool, monkeypatch):
+    """It has looked at the folder, and will not do so again by itself."""
+    for name in "_LOOK_EVERY", "_STALL", "_BACKLOG_AT_EXIT", "_DISK_WITHIN":
+        monkeypatch.setattr(_sender, name, 10 * PATIENCE)
+    save(spool / "1-e.outcomes", ["at the start"])
+    recorder = Outcomes(ledger.url)
+    await_empty(spool)
+    ledger.all.clear()
+    return recorder
+
+
+def test_close_sends_what_others_have_left_since_the_last_look(ledger, spool, idle_recorder):
+    save(spool / "2-e.outcomes", ["since"])
+    assert idle_recorder.close() and ledger.all == [{"token": "since", "outcome": 1}] and not any(spool.iterdir())
+
+
+def test_a_later_value_does_not_overtake_one_that_was_left_since_the_last_look(ledger, spool, idle_recorder):
+    save(spool / "2-e.outcomes", ["t"])
+    idle_recorder.record("t", 2)
+    until(lambda: idle_recorder.acknowledged == 2)
+    assert idle_recorder.close() and ledger.all == [{"token": "t", "outcome": 1}] * 2
+
+
+def test_a_folder_that_hangs_holds_up_only_one_batch(ledger, idle_recorder, monkeypatch):
+    mended, listings = threading.Event(), []
+    monkeypatch.setattr(_folder.Folder, "files", lambda folder: (listings.append(folder), mended.wait(), [])[2])
+    monkeypatch.setattr(_sender, "_DISK_WITHIN", 0.01)
+    try:
+        for sent in 2, 3, 4:
+            idle_recorder.record(str(sent), 1)
+            until(lambda sent=sent: idle_recorder.acknowledged == sent)
+        assert listings.count(idle_recorder._sender.get()._leftovers._folder) <= 1
+    finally:
+        mended.set()
+    assert idle_recorder.close()
+
+
 def test_the_spool_files_of_0_4_are_sent_whole(ledger, spool):
     shutil.copytree(Path(__file__).parents[2] / "testdata/spool-0.4", spool, dirs_exist_ok=True)
     recorder = Outcomes(ledger.url)

@@ -8,7 +8,7 @@ import time
 from collections.abc import Callable, Iterator
 
 from ._folder import File, Folder
-from ._guest import log
+from ._guest import log, start
 from ._outcome import Outcome, parse
 
 BATCH = 1000
@@ -19,17 +19,21 @@ _MOST_KNOWN = 100 * BATCH
 class Leftovers:
     def __init__(self, folder: Folder) -> None:
         self._folder = folder
+        self._opening = threading.Lock()  # A file can be open only once, so learning must not hide it from sending.
         self._learned: dict[str, int] = {}  # the size of each file when it was read
         self._earliest: dict[bytes, Outcome] = {}  # of their values
-        self.known = threading.Event()
-        self._tried, self._hurried = threading.Event(), threading.Event()
+        self.known, self.look_now = threading.Event(), threading.Event()
+        self._caught_up, self._catching_up_to = threading.Event(), 0  # in an outcome's microseconds
+        self._caught_up.set()
+        self._next_try, self._hurried = threading.Event(), threading.Event()
         self._moved = 0.0  # when a batch last came back
 
     def hurry(self, give_up: float, stall: float) -> None:
-        """Lifts the pace, and waits for the first try of all files, unless no batch comes back for `stall` seconds."""
-        self._moved = time.monotonic()
+        """Lifts the pace, and waits for a new try of all files, unless no batch comes back for `stall` seconds."""
+        self._moved, tried = time.monotonic(), self._next_try
         self._hurried.set()
-        while (wait := min(give_up, self._moved + stall) - time.monotonic()) > 0 and not self._tried.wait(wait):
+        self.look_now.set()
+        while (wait := min(give_up, self._moved + stall) - time.monotonic()) > 0 and not tried.wait(wait):
             pass
         self._hurried.clear()
 
@@ -40,17 +44,43 @@ class Leftovers:
 
     def learn(self) -> None:
         """Reads every file that is there when this process begins."""
-        for path in self._files():
-            with contextlib.suppress(OSError), contextlib.closing(File(path)) as file:  # `send` reports errors.
-                self._learn_file(file)
+        with self._opening:
+            for path in self._files():
+                with contextlib.suppress(OSError), contextlib.closing(File(path)) as file:  # `send` reports errors.
+                    self._learn_file(file)
         self.known.set()
+
+    def catch_up(self, batch: list[Outcome], timeout: float) -> None:
+        """Reads what others had left when a batch was recorded. Nobody waits twice for a disk that hangs."""
+        if not self._caught_up.is_set() or all(each.microseconds < self._catching_up_to for each in batch):
+            return
+        self._caught_up, self._catching_up_to = threading.Event(), time.time_ns() // 1000
+
+        def learn() -> None:
+            try:
+                with self._opening:
+                    self._learn_new(self._files())
+            finally:
+                self._caught_up.set()
+
+        if start("ebb-outcomes", learn):
+            self._caught_up.wait(timeout)
+        elif threading.current_thread().daemon:  # Python is ending, and will not wait for this thread.
+            learn()
+        else:
+            self._caught_up.set()
 
     def _learn_new(self, paths: list[str]) -> None:
         """Reads what others have left since. Files overlap in time, so no order of sending them would do."""
         for path in paths:
             with contextlib.suppress(OSError), contextlib.closing(File(path)) as file:
-                if file.size() != self._learned.get(path) and file.is_left_over():
+                if file.is_left_over() and file.size() != self._learned.get(path):
                     self._learn_file(file)
+
+    def _forget_all_but(self, paths: list[str]) -> None:
+        self._learned = {path: self._learned[path] for path in paths if path in self._learned}
+        if not self._learned:
+            self._earliest = {}
 
     def _learn_file(self, file: File) -> None:
         self._learned[file.path] = file.size()
@@ -60,20 +90,21 @@ class Leftovers:
 
     def send(self, send_whole: Callable[[list[Outcome]], bool]) -> bool:
         """Tries each file once, and reports whether none is left. One stays until the ledger has answered for all."""
-        left = False
-        self._learn_new(paths := self._files())
+        left, tried, self._next_try = False, self._next_try, threading.Event()
+        with self._opening:
+            self._forget_all_but(paths := self._files())
+            self._learn_new(paths)
         for path in paths:
             try:
-                with contextlib.closing(File(path)) as file:
+                with self._opening:
+                    file = File(path)
+                with contextlib.closing(file):
                     left |= file.claim() and not self._send_file(file, send_whole)
             except (FileNotFoundError, BlockingIOError):  # It has been sent, or is this process's.
                 pass
             except OSError as error:
                 log(logging.ERROR, "ebb: cannot send the outcomes in %s: %r", path, error)
-        self._learned = {path: self._learned[path] for path in paths if path in self._learned}
-        if not self._learned:
-            self._earliest = {}
-        self._tried.set()
+        tried.set()
         return not left
 
     def _send_file(self, file: File, send_whole: Callable[[list[Outcome]], bool]) -> bool:
@@ -109,9 +140,9 @@ def _batches(saved: bytes, path: str) -> Iterator[list[tuple[slice, Outcome]]]:
 
 def _strike_out(file: File, saved: bytes, places: list[slice]) -> None:
     """Puts spaces over answered outcomes, so that the next process goes on where this one ends."""
-    start = places[0].start
-    text = bytearray(saved[start : places[-1].stop])
+    first = places[0].start
+    text = bytearray(saved[first : places[-1].stop])
     for place in places:
-        text[place.start - start : place.stop - start] = b" " * (place.stop - place.start)
+        text[place.start - first : place.stop - first] = b" " * (place.stop - place.start)
     with contextlib.suppress(OSError):  # They are then sent again, which is safe.
-        file.overwrite(start, bytes(text))
+        file.overwrite(first, bytes(text))

@@ -42,7 +42,7 @@ class Sender:
         self._since_batch = 0  # outcomes recorded
         self._hurry_until = 0.0
         self._moved = 0.0  # when an outcome last found none waiting, or the ledger took one
-        self._looking, self._look_now = threading.Lock(), threading.Event()
+        self._looking, self._look_now = threading.Lock(), self._leftovers.look_now
 
     def record(self, outcome: Outcome) -> None:
         try:
@@ -135,7 +135,7 @@ class Sender:
         with self._lock:
             self._hurry(timeout)
             answered = self._changed.wait_for(lambda: not self._waiting, max(timeout, 0))
-        if self._looking.locked():  # Or processes that are all brief would never send any.
+        if self._looking.locked() and not self._closed:  # Or processes that are all brief would never send any.
             self._leftovers.hurry(leftovers_due, _STALL)
         return answered
 
@@ -175,6 +175,7 @@ class Sender:
         backlog = False
         while self._waiting and (left := give_up - time.monotonic()) > 0:
             batch = self._take_batch(backlog=backlog)
+            self._leftovers.catch_up(batch, _DISK_WITHIN)
             again = set(self._send(batch, min(left, ANSWER_WITHIN), self.has_session) if batch else ())
             backlog, due = len(batch) == BATCH, time.monotonic() + _RETRY
             with self._lock:

@@ -1,6 +1,7 @@
 package io.github.lanternfeed.ebb;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -23,13 +24,17 @@ final class Leftovers {
 
   private final SpoolFolder folder;
   private final Predicate<List<Outcome>> sendWhole;
+  /** A file can be open only once, so learning must not hide it from sending. */
+  private final Mutex opening = new Mutex();
   /** The size of each file when it was read, and the earliest of their values. */
   private final Map<Path, Long> learned = new HashMap<>();
   private final Earliest earliest = new Earliest();
   private final CountDownLatch known = new CountDownLatch(1);
-  private final CountDownLatch tried = new CountDownLatch(1);
   private final Semaphore lookNow = new Semaphore(0);
   private volatile boolean closed;
+  private volatile CountDownLatch nextTry = new CountDownLatch(1);
+  private volatile CountDownLatch caughtUp = new CountDownLatch(0);
+  private volatile long catchingUpToMicros;
   private volatile CountDownLatch hurried = new CountDownLatch(1);
   /** When a batch was last read, or came back. */
   private volatile long moved = System.nanoTime();
@@ -52,15 +57,35 @@ final class Leftovers {
     known.countDown(); // Nobody waits twice for a disk that hangs.
   }
 
-  /** Lifts the pace, and waits for the first try of all files, unless no batch comes back for stall nanoseconds. */
+  /** Reads what others had left when a batch was recorded. Nobody waits twice for a disk that hangs. */
+  void catchUp(List<Outcome> batch, long stall) throws InterruptedException {
+    if (caughtUp.getCount() > 0 || batch.stream().allMatch(outcome -> outcome.micros() < catchingUpToMicros)) {
+      return;
+    }
+    CountDownLatch done = new CountDownLatch(1);
+    caughtUp = done;
+    catchingUpToMicros = Outcome.nowMicros();
+    Background.start(() -> {
+      try {
+        opening.run(() -> learnNew(files()));
+      } finally {
+        done.countDown();
+      }
+    }, noThread -> done.countDown());
+    done.await(stall, TimeUnit.NANOSECONDS);
+  }
+
+  /** Lifts the pace, and waits for a new try of all files, unless no batch comes back for stall nanoseconds. */
   void hurry(long giveUp, long stall) throws InterruptedException {
     moved = System.nanoTime();
+    CountDownLatch tried = nextTry;
     hurried.countDown();
+    lookSoon();
     try {
       long wait;
       do {
         wait = Math.min(giveUp - System.nanoTime(), moved + stall - System.nanoTime());
-      } while (wait > 0 && !tried.await(wait, TimeUnit.NANOSECONDS));
+      } while (wait > 0 && !closed && !tried.await(wait, TimeUnit.NANOSECONDS));
     } finally {
       hurried = new CountDownLatch(1);
     }
@@ -83,6 +108,8 @@ final class Leftovers {
     learn();
     try {
       for (long retry = 1; !closed; lookNow.drainPermits()) {
+        CountDownLatch tried = nextTry;
+        nextTry = new CountDownLatch(1);
         boolean noneLeft = sendAll();
         tried.countDown();
         lookNow.tryAcquire(noneLeft ? LOOK_EVERY_SECONDS : retry, TimeUnit.SECONDS);
@@ -95,13 +122,13 @@ final class Leftovers {
 
   /** Reads every file that is there when this client begins. */
   void learn() {
-    files().forEach(path -> learn(path, false));
+    opening.run(() -> files().forEach(path -> learn(path, false)));
     known.countDown();
   }
 
   private void learn(Path path, boolean onlyIfLeftOver) {
     try (SpoolFile file = SpoolFile.open(path)) {
-      if (file == null || learned.getOrDefault(path, -1L) == file.size() || onlyIfLeftOver && !file.isLeftOver()) {
+      if (file == null || onlyIfLeftOver && !file.isLeftOver() || learned.getOrDefault(path, -1L) == file.size()) {
         return;
       }
       learned.put(path, file.size());
@@ -115,6 +142,35 @@ final class Leftovers {
       }
     } catch (IOException | OutOfMemoryError ignored) {
       // Sending it reports that.
+    }
+  }
+
+  /** Reads what others have left since. Files overlap in time, so no order of sending them would do. */
+  private void learnNew(List<Path> paths) {
+    paths.forEach(path -> learn(path, true));
+  }
+
+  private List<Path> filesToSend() {
+    List<Path> paths = files();
+    learned.keySet().retainAll(Set.copyOf(paths));
+    if (learned.isEmpty()) {
+      earliest.clear();
+    }
+    learnNew(paths);
+    return paths;
+  }
+
+  private SpoolFile open(Path path) throws IOException {
+    try {
+      return opening.get(() -> {
+        try {
+          return SpoolFile.open(path);
+        } catch (IOException error) {
+          throw new UncheckedIOException(error);
+        }
+      });
+    } catch (UncheckedIOException wrapped) {
+      throw wrapped.getCause();
     }
   }
 
@@ -136,20 +192,14 @@ final class Leftovers {
   /** Tries each file once, and returns whether none is left. One stays until the ledger has answered for all of it. */
   boolean sendAll() throws InterruptedException {
     boolean left = false;
-    List<Path> paths = files();
-    paths.forEach(path -> learn(path, true)); // Files overlap in time, so no order of sending them would do.
-    for (Path path : paths) {
-      try (SpoolFile file = SpoolFile.open(path)) {
+    for (Path path : opening.get(this::filesToSend)) {
+      try (SpoolFile file = open(path)) {
         left |= file != null && file.claim() && !send(file);
       } catch (NoSuchFileException ignored) {
         // Another process has sent it.
       } catch (IOException | OutOfMemoryError error) {
         Background.LOG.log(Level.ERROR, "ebb: cannot send the outcomes in {0}: {1}", path, error);
       }
-    }
-    learned.keySet().retainAll(Set.copyOf(paths));
-    if (learned.isEmpty()) {
-      earliest.clear();
     }
     return !left;
   }

@@ -28,8 +28,7 @@ record Outcome(long micros, String key, String value) {
       throw new IllegalArgumentException("ebb: an outcome's name must match [a-z][a-z0-9_]{0,63}, unlike " + name);
     }
     String field = name.isEmpty() ? ",\"outcome\":" : ",\"name\":" + Json.quote(name) + ",\"value\":";
-    long now = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
-    return new Outcome(now, "{\"token\":" + Json.quote(token) + field, Double.toString(value));
+    return new Outcome(nowMicros(), "{\"token\":" + Json.quote(token) + field, Double.toString(value));
   }
 
   static Optional<Outcome> parse(String line) {
@@ -39,6 +38,10 @@ record Outcome(long micros, String key, String value) {
 
   String json() {
     return key + value + "}";
+  }
+
+  static long nowMicros() {
+    return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
   }
 
   String line() {

@@ -174,6 +174,7 @@ final class Outcomes {
       while (mutex.get(this::keepsSending)) {
         mutex.await(isDue, GATHER);
         List<Outcome> batch = mutex.get(this::takeBatch);
+        leftovers.catchUp(batch, DISK_WITHIN);
         List<Outcome> left = batch.isEmpty() ? batch : send(batch);
         mutex.run(() -> settle(batch, left));
         isDue = batch.size() == BATCH ? this::isBacklogDue : this::isNewBatchDue;

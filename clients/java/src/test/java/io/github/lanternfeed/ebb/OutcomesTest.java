@@ -174,6 +174,32 @@ final class OutcomesTest {
     check(valuesSentBesideAProcessThat("writes"), List.of("2"));
   }
 
+  void testCloseSendsWhatOthersHaveLeftSinceTheLastLook() throws Exception {
+    save("1-a.outcomes", 1);
+    Leftovers leftovers = new Leftovers(new SpoolFolder(folder, true), batch -> true);
+    Background.thread("leftovers", leftovers::keepLooking).start();
+    for (String name : List.of("2-a.outcomes", "3-a.outcomes")) {
+      leftovers.hurry(System.nanoTime() + PATIENCE.toNanos(), PATIENCE.toNanos());
+      check(new SpoolFolder(folder, true).files(), List.of());
+      leave(name, one(name));
+    }
+    leftovers.close();
+  }
+
+  /** The file appears whole, since a look may be under way. */
+  private void leave(String name, String outcome) throws IOException {
+    Files.move(Files.writeString(folder.resolve("part"), "1 " + outcome + "\n"), folder.resolve(name));
+  }
+
+  void testALaterValueDoesNotOvertakeOneThatWasLeftSinceTheLastLook() throws Exception {
+    Leftovers leftovers = new Leftovers(new SpoolFolder(folder, true), batch -> true);
+    leftovers.learn();
+    leave("1-a.outcomes", one("t"));
+    Outcome later = Outcome.of("t", "", 2);
+    leftovers.catchUp(List.of(later), PATIENCE.toNanos());
+    check(leftovers.firstValue(later).json(), one("t"));
+  }
+
   void testReadingSavedValuesIsNoStall() throws Exception {
     save("1-a.outcomes", 1);
     CompletableFuture<Boolean> answer = new CompletableFuture<>();
