@@ -196,11 +196,12 @@ func TestALongOutageLeavesNoHungReplicaReady(t *testing.T) {
 	server.firstJSON(&pilot)
 	defer signalAll(syscall.SIGCONT, server)
 	startHung := func(more ...string) (ready func() bool) {
-		backend := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { <-t.Context().Done() }))
-		t.Cleanup(backend.Close)
 		var addrs proxyAddrs
 		// A proxy that has had no lease for its first 3 s is excused from its warm-up, so such a start does not count.
+		// Each try has its own backend, or it would inherit the last one's hung call.
 		eventually(t, "a prompt start", func() bool {
+			backend := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { <-t.Context().Done() }))
+			t.Cleanup(backend.Close)
 			began := time.Now()
 			proxy := spawnEbb(t, append([]string{"proxy", "--json", "--pool", "model", "--backend", backend.URL, "--slots", "2", "--warmup", "/warm",
 				"--timeout", "300ms", "--relay", pilot.Relay, "--http", freeAddr()}, more...)...)

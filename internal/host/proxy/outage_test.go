@@ -3,10 +3,20 @@ package proxy
 import (
 	"context"
 	"testing"
-	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/knownbug"
 )
+
+// untilAWait is a context that ends as soon as something waits on it.
+type untilAWait struct {
+	context.Context
+	cancel context.CancelFunc
+}
+
+func (c untilAWait) Done() <-chan struct{} {
+	c.cancel()
+	return c.Context.Done()
+}
 
 // isReadyAfterALongOutage has a first warm-up hang, and then no lease for longer than its failure stands.
 func isReadyAfterALongOutage(t *testing.T, adjust func(*Config)) bool {
@@ -18,9 +28,9 @@ func isReadyAfterALongOutage(t *testing.T, adjust func(*Config)) bool {
 		t.Fatal("its warm-up has hung, and it is ready at once")
 	}
 	p.cfg.Gate.Relays, w.failed = []string{"127.0.0.1:1"}, w.failed.Add(-2*failureStands)
-	once, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	_ = p.warmUp(once)
+	_ = p.warmUp(untilAWait{ctx, cancel})
 	return p.Ready()
 }
 
