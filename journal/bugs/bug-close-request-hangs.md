@@ -5,4 +5,4 @@
 - **Cause:** The front dropped `Connection: close`, so that it could lend the connection afterwards.
 - **Fix:** It passes the request to close on.
 - **Tests:** `TestAnAnswerThatEndsWithARequestedCloseEnds` in `internal/client/front`.
-- **Left:** The proxy's own calls still ask for no close. An answer that ends with one cannot be told from one that was cut short, so the manual asks for a length.
+- **Elsewhere:** [The proxy's own calls hung likewise](bug-proxy-waits-for-close-that-it-never-asked-for.md).

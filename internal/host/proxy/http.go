@@ -84,7 +84,7 @@ func (b *httpBackend) exchange(r *http.Request) (answer, error) {
 		return answer{}, err
 	}
 	defer conn.Close()
-	got, err := b.exchangeOn(lent{conn}, r)
+	got, err := b.exchangeOn(conn, r)
 	if err == nil {
 		_ = conduit.Release(conn)
 	}
@@ -99,7 +99,7 @@ func (b *httpBackend) exchangeOn(conn net.Conn, r *http.Request) (answer, error)
 	if _, set := r.Header["User-Agent"]; !set {
 		r.Header["User-Agent"] = nil // so that the transport adds none
 	}
-	dial := func(context.Context, string, string) (net.Conn, error) { return conn, nil }
+	dial := func(context.Context, string, string) (net.Conn, error) { return lent{conn}, nil }
 	resp, err := (&http.Transport{DialContext: dial, MaxIdleConnsPerHost: -1, DisableCompression: true}).RoundTrip(r)
 	if err != nil {
 		return answer{}, err
@@ -113,13 +113,17 @@ func (b *httpBackend) exchangeOn(conn net.Conn, r *http.Request) (answer, error)
 	if resp.StatusCode == http.StatusSwitchingProtocols { // Its body would not end with the context.
 		return answer{}, errSwitched
 	}
+	doubt := conduit.CheckEnd(resp)
+	if doubt != nil && resp.ProtoAtLeast(1, 1) { // Its server may be waiting for another request.
+		conduit.PassEnd(conn, true)
+	}
 	body, err := io.ReadAll(io.LimitReader(resp.Body, ebbhttp.MaxBody+1))
 	if err == nil {
 		_, err = io.Copy(io.Discard, resp.Body)
 	}
 	dropHopHeaders(resp.Header)
 	b.keepRedirectInside(resp)
-	return answer{resp.StatusCode, resp.Header, resp.Trailer, body, conduit.CheckEnd(resp)}, err
+	return answer{resp.StatusCode, resp.Header, resp.Trailer, body, doubt}, err
 }
 
 // keepRedirectInside takes the backend's own address out of a redirect, which would lead extra work past the proxy.

@@ -3,6 +3,7 @@ package proxy
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -10,6 +11,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/lanternfeed/ebb/ebbhttp"
 	"github.com/lanternfeed/ebb/internal/base/slowtest"
@@ -78,6 +80,22 @@ func TestAProbeGoesByTheStatus(t *testing.T) {
 	b := rawBackend(t, func(_ *http.Request, conn net.Conn) { fmt.Fprint(conn, "HTTP/1.0 200 OK\r\n\r\nfine") })
 	if err := b.probe(t.Context()); err != nil {
 		t.Error(err)
+	}
+}
+
+// Python's http.server does this with HTTP/1.1, for a handler that states no length.
+func TestAnAnswerEndsThoughItsServerWaitsForAnotherRequest(t *testing.T) {
+	b := rawBackend(t, func(_ *http.Request, conn net.Conn) {
+		fmt.Fprint(conn, "HTTP/1.1 200 OK\r\n\r\nfine")
+		_, _ = io.Copy(io.Discard, conn)
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if err := errors.Join(b.probe(ctx), b.warm(ctx, Warmup{Target: "/warm"})); err != nil {
+		t.Fatal(err)
+	}
+	if w := callExtra(b, "GET", http.Header{}); w.Code != http.StatusBadGateway || !strings.Contains(w.Body.String(), "no Content-Length") {
+		t.Errorf("got %d %q", w.Code, w.Body)
 	}
 }
 
