@@ -24,7 +24,7 @@ That fits the failed run, but the failure did not come again, so it is still not
 
 Another 24 runs, eight at a time on three busy cores, lost none of 3,072 calls. Of their 2,880 rests, 1,029 were over 4.5 s, and none was between 4.998 and 5.001 s.
 
-It then failed twice more on a busy machine, where [the proxy does widen that window](bug-call-crosses-idle-close-behind-proxy.md).
+It then failed twice more on a busy machine, where [the proxy did widen that window](bug-call-crosses-idle-close-behind-proxy.md).
 
 ## HTTP/2
 

@@ -24,6 +24,7 @@ type calls struct {
 	ctx   context.Context
 	// secure is whether the caller speaks TLS.
 	secure bool
+	rest   *rest
 
 	// protocol is how to read what follows, once the connection has left HTTP/1.
 	protocol atomic.Pointer[protocol]

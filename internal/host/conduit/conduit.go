@@ -4,12 +4,14 @@
 // between the two. The conduit speaks no protocol, so flow control, stream limits, cancellation and
 // GOAWAY are settled by the ends. It reads along only to count the calls in progress, and goes on
 // copying what it cannot read. It takes out a caller's Ebb-* headers, and it keeps extra work from
-// getting a call refused: see package admission.
+// getting a call refused: see package admission. An HTTP/1 call that meets its backend's idle close
+// here gets a new connection: see rest.
 package conduit
 
 import (
 	"context"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -56,19 +58,30 @@ func (c *Conduit) serve(caller net.Conn) {
 		return
 	}
 	defer c.Slots.Connection()()
-	backend, err := c.dialFor(caller)
-	if err != nil {
-		reset(caller)
-		return
+	for ahead := []byte(nil); ; {
+		backend, err := c.dialFor(caller)
+		if err != nil {
+			reset(caller)
+			return
+		}
+		backend.Ahead = slices.Concat(ahead, backend.Ahead)
+		p := c.newPair(caller, backend)
+		if !c.run(p) {
+			return
+		}
+		ahead = p.caller.ahead
+		_ = caller.SetDeadline(time.Time{})
 	}
-	p := c.newPair(caller, backend)
+}
+
+func (c *Conduit) run(p *pair) (stale bool) {
 	c.withPairs(func() {
 		if c.pairs[p] = struct{}{}; c.ctx.Err() != nil {
 			p.close()
 		}
 	})
 	defer c.withPairs(func() { delete(c.pairs, p) })
-	p.run()
+	return p.run()
 }
 
 func (c *Conduit) withPairs(f func()) {

@@ -13,6 +13,9 @@ import (
 // ownPrefix begins the names of Ebb's headers, which a backend must be able to trust.
 const ownPrefix = "ebb-"
 
+// persistent is the version whose messages keep their connection unless they say otherwise.
+const persistent = "HTTP/1.1"
+
 // method is what a request's method says of its response.
 type method int
 
@@ -33,8 +36,8 @@ type head struct {
 }
 
 func (c *calls) http1Requests(t *tap) error {
-	for id := uint32(1); ; {
-		if _, err := t.peek(1); err != nil {
+	for id, kept := uint32(1), uint32(0); ; {
+		if err := c.rest.awaitRequest(t, kept); err != nil {
 			return err
 		}
 		if p := c.protocol.Load(); p != nil {
@@ -61,8 +64,7 @@ func (c *calls) http1Requests(t *tap) error {
 			t.advance(len(line))
 			return errUnreadable
 		}
-		k := c.begin(id, methods[string(words[0])])
-		id++
+		k, persists := c.begin(id, methods[string(words[0])]), string(words[2]) == persistent
 		k.Asked()
 		t.advance(len(line))
 		c.awaitSlot(t, k)
@@ -73,14 +75,19 @@ func (c *calls) http1Requests(t *tap) error {
 		if err != nil {
 			return err
 		}
+		if kept = 0; persists && !h.closes {
+			kept = id
+		}
+		id++
 	}
 }
 
 func (c *calls) http1Responses(t *tap) error {
-	for id := uint32(1); ; {
-		if _, err := t.peek(1); err != nil {
+	for id, kept := uint32(1), uint32(0); ; {
+		if err := c.rest.awaitAnswer(t, kept); err != nil {
 			return err
 		}
+		kept = 0
 		if p := c.protocol.Load(); p != nil {
 			return p.responses(c, t)
 		}
@@ -92,7 +99,7 @@ func (c *calls) http1Responses(t *tap) error {
 		case string(start) != "HTTP":
 			return errUnreadable
 		}
-		code, err := readStatus(t)
+		code, persists, err := readStatus(t)
 		if err != nil {
 			return err
 		}
@@ -119,7 +126,9 @@ func (c *calls) http1Responses(t *tap) error {
 		if err != nil {
 			return err
 		}
-		c.take(id).finish(IsRefusal(code))
+		if c.take(id).finish(IsRefusal(code)); persists && !h.closes {
+			kept = id
+		}
 		id++
 	}
 }
@@ -137,17 +146,16 @@ func (c *calls) upgrade(to string) {
 	}
 }
 
-func readStatus(t *tap) (int, error) {
+func readStatus(t *tap) (code int, persists bool, err error) {
 	line, err := t.line()
 	if err != nil {
-		return 0, err
+		return 0, false, err
 	}
-	_, rest, _ := bytes.Cut(line, []byte(" "))
-	code, err := strconv.Atoi(string(rest[:min(3, len(rest))]))
-	if err != nil {
-		return 0, errUnreadable
+	version, rest, _ := bytes.Cut(line, []byte(" "))
+	if code, err = strconv.Atoi(string(rest[:min(3, len(rest))])); err != nil {
+		return 0, false, errUnreadable
 	}
-	return code, nil
+	return code, string(version) == persistent, nil
 }
 
 // mayBeOwn reports whether a line that starts so is one of Ebb's headers, or may yet turn out to be.
@@ -195,7 +203,7 @@ func (h *head) note(line []byte) (err error) {
 	case bytes.EqualFold(name, []byte("Transfer-Encoding")):
 		h.chunked = strings.HasSuffix(text(), "chunked")
 	case bytes.EqualFold(name, []byte("Connection")):
-		h.closes = bytes.EqualFold(bytes.TrimSpace(value), []byte("close"))
+		h.closes = h.closes || strings.Contains(text(), "close")
 	case bytes.EqualFold(name, []byte("Upgrade")):
 		h.upgrade = text()
 	}

@@ -1,7 +1,6 @@
 package conduit
 
 import (
-	"bytes"
 	"crypto/tls"
 	"errors"
 	"io"
@@ -29,8 +28,19 @@ type end struct {
 	net.Conn
 	// wasReset is set by a Write that met a reset. The kernel reports one only once, so Read then sees a clean end.
 	wasReset atomic.Bool
-	// ahead was read before the pair was made.
+	// ahead has been taken from the connection, and is read first: by the next pair, if this one goes stale.
 	ahead []byte
+}
+
+func (e *end) Read(p []byte) (int, error) {
+	if len(e.ahead) == 0 {
+		return e.Conn.Read(p)
+	}
+	n := copy(p, e.ahead)
+	if e.ahead = e.ahead[n:]; len(e.ahead) == 0 {
+		e.ahead = nil
+	}
+	return n, nil
 }
 
 func (c *Conduit) newPair(caller net.Conn, backend Dialed) *pair {
@@ -39,20 +49,25 @@ func (c *Conduit) newPair(caller net.Conn, backend Dialed) *pair {
 	_, secure := caller.(*tls.Conn)
 	return &pair{
 		caller: end{Conn: caller, ahead: backend.Ahead}, backend: end{Conn: backend.Conn},
-		calls: calls{counter: c.calls, slots: c.Slots, ctx: c.ctx, secure: secure},
+		calls: calls{counter: c.calls, slots: c.Slots, ctx: c.ctx, secure: secure, rest: &rest{caller: caller, backend: backend.Conn}},
 	}
 }
 
-func (p *pair) run() {
-	defer p.close()
+// run closes both connections at their end, unless it reports that the caller's needs another to the backend: see rest.
+func (p *pair) run() (stale bool) {
 	var requests sync.WaitGroup
 	requests.Go(func() { p.carry(&p.caller, &p.backend, p.calls.readRequests) })
-	p.carry(&p.backend, &p.caller, p.calls.readResponses)
+	stale = p.carry(&p.backend, &p.caller, p.calls.readResponses)
 	p.calls.close()
-	requests.Wait()
+	if requests.Wait(); stale {
+		_ = Release(p.backend.Conn)
+		return true
+	}
 	if p.drained.Load() {
 		AwaitDelivery(p.caller.Conn)
 	}
+	p.close()
+	return false
 }
 
 // AwaitDelivery puts off a close. A closed socket answers any more data, such as a window update,
@@ -83,19 +98,23 @@ func (p *pair) closeIfIdle() {
 }
 
 // carry copies one direction to its end, and then ends the far connection as the near one ended.
-func (p *pair) carry(from, to *end, read func(*tap) error) {
-	t := newTap(io.MultiReader(bytes.NewReader(from.ahead), from), to)
-	from.ahead = nil
+func (p *pair) carry(from, to *end, read func(*tap) error) (stale bool) {
+	t := newTap(from, to)
 	err := t.finish(read(t))
 	switch {
 	case t.writeErr != nil: // The other direction reads from that end, and will pass its fate on.
 		to.wasReset.Store(errors.Is(t.writeErr, syscall.ECONNRESET))
 		_ = from.SetWriteDeadline(time.Now().Add(LastWords))
+	case errors.Is(err, errStale):
+		from.ahead = append(t.buf[t.parsed:], from.ahead...)
+		_ = from.SetWriteDeadline(time.Now().Add(LastWords)) // The caller may not be reading the end of its last answer.
+		return true
 	case errors.Is(err, io.EOF) && !from.wasReset.Load(), errors.Is(err, os.ErrDeadlineExceeded) && p.calls.none():
 		closeWrite(to.Conn)
 	default:
 		reset(to.Conn)
 	}
+	return false
 }
 
 // ResetUnlessEnded makes every close of c a reset, the kernel's for a killed process included, until PassEnd has ended it cleanly.

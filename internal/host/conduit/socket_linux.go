@@ -17,6 +17,15 @@ func undelivered(c *net.TCPConn) bool {
 // hasLeft reports whether c's peer has closed or reset it, even behind bytes that are yet to be read.
 func hasLeft(c *net.TCPConn) bool { return infoOf(c).State != unix.BPF_TCP_ESTABLISHED }
 
+// hasUnread reports whether bytes have arrived that are yet to be read.
+func hasUnread(c *net.TCPConn) bool {
+	var unread int
+	if raw, err := c.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { unread, _ = unix.IoctlGetInt(int(fd), unix.SIOCINQ) })
+	}
+	return unread > 0
+}
+
 func roundTrip(c *net.TCPConn) time.Duration { return time.Duration(infoOf(c).Rtt) * time.Microsecond }
 
 // isUnanswered reports whether a socket has asked for a connection and heard nothing.

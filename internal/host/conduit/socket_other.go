@@ -14,4 +14,6 @@ func isUnanswered(syscall.RawConn) bool { return false }
 
 func hasLeft(*net.TCPConn) bool { return false }
 
+func hasUnread(*net.TCPConn) bool { return false }
+
 func roundTrip(*net.TCPConn) time.Duration { return 0 }

@@ -47,6 +47,12 @@ func (t *tap) peek(n int) ([]byte, error) {
 	return t.buf[t.parsed:][:n], nil
 }
 
+// await returns once there is a byte to parse.
+func (t *tap) await() error {
+	_, err := t.peek(1)
+	return err
+}
+
 // peekLine is peek up to and including a line feed.
 func (t *tap) peekLine() ([]byte, error) {
 	for searched := 0; ; {
