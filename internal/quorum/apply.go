@@ -33,9 +33,9 @@ func (r *replica) applyLoop() error {
 	var flushing sync.WaitGroup
 	defer flushing.Wait()
 	for jobs := r.applies.take(r.ctx); jobs != nil; jobs = r.applies.take(r.ctx) {
+		before := r.folder.store.Applied()
 		for _, m := range jobs {
 			var outcomes []outcome
-			before := r.folder.store.Applied()
 			for _, entry := range m.Entries {
 				if err := r.folder.apply(entry, &outcomes); err != nil {
 					r.end(err) // before waiting for the flush
@@ -51,13 +51,15 @@ func (r *replica) applyLoop() error {
 					r.send(response)
 				}
 			})
-			// A flush lets the log be cut, and puts a new roster where start-up finds it.
-			// Waiting for the one before bounds memory when the disk is slow.
-			if unflushed >= r.cfg.RetainBytes/2 || applied.Roster.GetVersion() != before.Roster.GetVersion() {
-				unflushed = 0
-				flushing.Wait()
-				flushing.Go(func() { r.flush(applied.Index) })
-			}
+		}
+		// A flush lets the log be cut, and puts a new roster where start-up finds it. Waiting for the one
+		// before bounds memory when the disk is slow. One covers all that has queued meanwhile, which
+		// Raft bounds. Otherwise a follower that flushes more slowly than its leader would fall ever further behind.
+		applied := r.folder.store.Applied()
+		if unflushed >= r.cfg.RetainBytes/2 || applied.Roster.GetVersion() != before.Roster.GetVersion() {
+			unflushed = 0
+			flushing.Wait()
+			flushing.Go(func() { r.flush(applied.Index) })
 		}
 	}
 	return nil
