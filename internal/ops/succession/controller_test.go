@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/base/knownbug"
 	"github.com/lanternfeed/ebb/internal/ops/admin"
 	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
 	"github.com/lanternfeed/ebb/internal/value/token"
@@ -69,20 +68,6 @@ func TestAControllersFolderKeepsItsWithdrawalBesideTheTargetsEarlierGain(t *test
 	if got := must(Import{Into: to.Cluster, Timeout: time.Minute}.FromFolder(ctx, dir)); got.Withdrawals != 1 || len(to.gains(ctx)) > 0 {
 		t.Errorf("the import gave %+v, and %v would end a withdrawal", got, to.gains(ctx))
 	}
-}
-
-// This test is expected to fail: journal/bugs/bug-import-in-upgrade-lifts-withdrawal.md.
-// A node of 0.4 leaves its estimates as they were before the import, so a copy from then stands for it.
-func TestANodeThatAppliedAnImportAsVersion04LiftsNoWithdrawal(t *testing.T) {
-	t.Parallel()
-	ctx, before := t.Context(), t.TempDir()
-	dir, to := atOdds(t)
-	records := filepath.Join(to.dir, "ledger")
-	must(0, errors.Join(to.server.Close(), os.CopyFS(before, os.DirFS(records))))
-	to = start(t, to.dir)
-	must(Import{Into: to.Cluster, Timeout: time.Minute}.FromFolder(ctx, dir))
-	must(0, errors.Join(to.server.Close(), os.RemoveAll(records), os.CopyFS(records, os.DirFS(before))))
-	knownbug.Shows(t, len(start(t, to.dir).gains(ctx)) > 0, "a gain from before the import would end its withdrawal")
 }
 
 // oldNode describes itself as a ledger node of 0.4 does.

@@ -94,6 +94,7 @@ func (e *estimators) keepProofs(old *estimators, since, shift time.Duration) {
 // It makes no checkpoint, which would end a block where version 0.4 does not.
 func (s *store) doubtGains(batch *pebble.Batch) error {
 	s.estimators.restoredAt(s.meta.Clock)
+	s.mayLackDoubt = false
 	return batch.Set(doubtKey(), encode(&s.meta.Clock), nil)
 }
 

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/lanternfeed/ebb/internal/quorum"
 	"github.com/lanternfeed/ebb/internal/value/ledger/block"
 	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
@@ -56,6 +58,34 @@ func TestALedgerThatIsRebuiltAcquitsNoPlanOnTheRecordsThatItHasLeft(t *testing.T
 		}
 		return c.hosts[survivor].node.machine.meta.Load() == info
 	})
+}
+
+// Version 0.4 leaves its estimates as they were before an import, and writes the meta record with nothing after it.
+func TestANodeThatAppliedAnImportAsVersion04LiftsNoWithdrawal(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	c.showGain(2)
+	restartAfter := func(write func(*pebble.DB, *meta) error) {
+		h := c.hosts[0]
+		must(0, h.node.group.Compact(patient(t), []byte{0}, []byte{0xff})) // which flushes
+		c.powerOff(0)
+		db := must(pebble.Open("ledger/state/db-0000000000000000", &pebble.Options{FS: h.disk, DisableWAL: true, ErrorIfNotExists: true, Logger: quiet{pebble.DefaultLogger}}))
+		var m meta
+		must(0, get(db, tableMeta.key(), decode(&m)))
+		must(0, errors.Join(write(db, &m), db.Flush(), db.Close()))
+		c.start(0)
+	}
+	if restartAfter(func(*pebble.DB, *meta) error { return nil }); !c.acquits() {
+		t.Fatal("a plain restart has put the gain in doubt")
+	}
+	restartAfter(func(db *pebble.DB, m *meta) error { return db.Set(tableMeta.key(), encode(m), pebble.NoSync) })
+	c.send(newSource(1).entries(1, time.Now())) // The need for a doubt outlasts this version's writes.
+	if restartAfter(func(*pebble.DB, *meta) error { return nil }); c.acquits() {
+		t.Error("a gain from before the import would end its withdrawal")
+	}
+	if restartAfter(func(*pebble.DB, *meta) error { return nil }); c.hosts[0].node.machine.mayLackDoubt() {
+		t.Error("each start would doubt the gains again")
+	}
 }
 
 func TestALedgerThatKeepsItsOwnEstimatesAcquitsNoPlanOnThemAfterAnImport(t *testing.T) {

@@ -97,7 +97,7 @@ func (m *machine) Apply(db pebble.Reader, batch *pebble.Batch, data []byte) ([]b
 		return nil, err
 	}
 	m.meta.Store(new(m.store.meta))
-	return result, batch.Set(tableMeta.key(), encode(&m.store.meta), nil)
+	return result, batch.Set(tableMeta.key(), m.store.encodeMeta(), nil)
 }
 
 // run fails on what it cannot read, which stops this node: skipping it would lose records that
@@ -200,6 +200,12 @@ func (m *machine) forgottenBefore() int64 {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.store.forgottenBefore()
+}
+
+func (m *machine) mayLackDoubt() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.store.mayLackDoubt
 }
 
 func (m *machine) doomedBefore() int64 {

@@ -57,7 +57,7 @@ type Node struct {
 	reporting *semaphore.Weighted // Reports that are being made.
 	scans     atomic.Int64        // In progress.
 	taught    atomic.Uint64       // How many batches have come with a key.
-	doubted   atomic.Uint64       // The history in which this process has doubted the gains; see doubtAfterFork.
+	doubted   atomic.Uint64       // The history in which this process has doubted the gains; see doubtIfDue.
 	resuming  sync.RWMutex        // Keeps live rows out while a backup's estimators take the place of young ones.
 	versions  versions
 	upkeep    upkeep

@@ -72,7 +72,7 @@ func (s service) Estimate(ctx context.Context, request *ebbv1.EstimateRequest) (
 	if _, err := s.group.ConfirmLeader(ctx); err != nil {
 		return nil, s.unavailable(err)
 	}
-	if err := s.doubtAfterFork(ctx); err != nil {
+	if err := s.doubtIfDue(ctx); err != nil {
 		return nil, err
 	}
 	if request.Uses != nil && !s.machine.follows(request.Uses) {
@@ -82,7 +82,7 @@ func (s service) Estimate(ctx context.Context, request *ebbv1.EstimateRequest) (
 	}
 	estimates := s.machine.estimator(request.MissingIsZero).Estimates()
 	s.machine.useNamed(estimates, request.Uses)
-	estimates.PrunedBefore = s.machine.forgottenBefore()
+	estimates.PrunedBefore, estimates.DoubtsOldGains = s.machine.forgottenBefore(), true
 	if estimates.SharesControls = s.upgraded(); !estimates.SharesControls && s.group.FoundedWithID() {
 		estimates.SharesControls, _ = s.upgrade(ctx) // A new cluster has no version to go back to. The next call tries again.
 	}

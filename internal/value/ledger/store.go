@@ -88,8 +88,23 @@ type store struct {
 	tallied, thinned uint64
 	fine             reach
 	sideEntries      uint64 // Since the last checkpoint; see overtaken.go.
+	// mayLackDoubt says that version 0.4, which ignores doubtGains, has written the database since the last of those.
+	mayLackDoubt bool
 	// debris is what the last step of a prune left.
 	debris []debris
+}
+
+// encodeMeta adds a byte while the database lacks no doubt. Earlier versions ignore it, and drop it with their first proposal.
+func (s *store) encodeMeta() []byte {
+	if s.mayLackDoubt {
+		return encode(&s.meta)
+	}
+	return append(encode(&s.meta), 1)
+}
+
+func (s *store) decodeMeta(data []byte) error {
+	s.mayLackDoubt = len(data) == len(encode(&s.meta))
+	return decode(&s.meta)(data)
 }
 
 func loadStore(db pebble.Reader, l layout) (*store, error) { return load(db, l, newEstimators()) }
@@ -99,7 +114,7 @@ func loadRows(db pebble.Reader, l layout) (*store, error) { return load(db, l, e
 
 func load(db pebble.Reader, l layout, e estimators) (*store, error) {
 	s := &store{layout: l, meta: meta{Format: storeFormat}, seen: newSeenSet(), estimators: e}
-	err := getIfPresent(db, tableMeta.key(), decode(&s.meta))
+	err := getIfPresent(db, tableMeta.key(), s.decodeMeta)
 	if s.meta.Format != storeFormat && s.meta.Format != extendedFormat {
 		return nil, fmt.Errorf("the ledger's data has format %d, and this build reads up to %d", s.meta.Format, extendedFormat)
 	}

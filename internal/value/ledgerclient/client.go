@@ -240,8 +240,19 @@ func (c *Client) Estimates(ctx context.Context, missingIsZero bool) (*ebbv1.Esti
 }
 
 // EstimatesFor is Estimates for the leading controller. It also has the ledger follow the named outcomes that decide something.
+// Those of a node of version 0.4 acquit no plan, since they may be older than a withdrawal that was imported.
 func (c *Client) EstimatesFor(ctx context.Context, missingIsZero bool, uses *ebbv1.OutcomeUses) (*ebbv1.Estimates, error) {
-	return onLeader(ctx, c, ebbv1.LedgerClient.Estimate, &ebbv1.EstimateRequest{MissingIsZero: missingIsZero, Uses: uses})
+	all, err := onLeader(ctx, c, ebbv1.LedgerClient.Estimate, &ebbv1.EstimateRequest{MissingIsZero: missingIsZero, Uses: uses})
+	if err != nil || all.GetDoubtsOldGains() {
+		return all, err
+	}
+	for _, e := range all.GetEstimates() {
+		e.Unproven, e.HelpsAnyway = true, false
+	}
+	for _, g := range all.GetGuardrails() {
+		g.Kept = false
+	}
+	return all, nil
 }
 
 // Describe asks one node about its own copy.

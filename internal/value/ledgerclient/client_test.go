@@ -47,6 +47,12 @@ func (n *playedNode) Append(_ context.Context, r *ebbv1.AppendRequest) (*ebbv1.A
 	return &ebbv1.AppendResponse{Statuses: make([]ebbv1.EntryStatus, len(r.Entries)), OpensSealed: n.seals.Load()}, status.Error(n.code, "no")
 }
 
+func (n *playedNode) Estimate(context.Context, *ebbv1.EstimateRequest) (*ebbv1.Estimates, error) {
+	return &ebbv1.Estimates{
+		Estimates: []*ebbv1.Estimate{{Low: 1, HelpsAnyway: true}}, Guardrails: []*ebbv1.GuardrailVerdict{{Kept: true}, {Broken: true}}, DoubtsOldGains: n.seals.Load(),
+	}, nil
+}
+
 func playNodes(t *testing.T, nodes []playedNode) []string {
 	addrs := make([]string, len(nodes))
 	for i := range nodes {
@@ -125,6 +131,25 @@ func TestNoTokenIsEncryptedWhileAnyNodeIsOld(t *testing.T) {
 		nodes[1].seals.Store(upgraded)
 		if _, err := c.Append(t.Context(), []*ebbv1.LedgerEntry{{}}); err != nil || c.OpensSealed() != upgraded {
 			t.Errorf("with the other node upgraded: %v, it encrypts: %v (%v)", upgraded, c.OpensSealed(), err)
+		}
+	}
+}
+
+func TestALedgerOfVersion04AcquitsNoPlan(t *testing.T) {
+	nodes := []playedNode{{leads: true}}
+	c, err := ledgerclient.New(ledgerclient.Config{Addrs: playNodes(t, nodes)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	for _, upgraded := range []bool{false, true} {
+		nodes[0].seals.Store(upgraded)
+		got, err := c.EstimatesFor(t.Context(), false, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if e := got.Estimates[0]; e.Unproven == upgraded || e.HelpsAnyway != upgraded || got.Guardrails[0].Kept != upgraded || !got.Guardrails[1].Broken {
+			t.Errorf("upgraded: %v, and the controller gets %v", upgraded, got)
 		}
 	}
 }

@@ -831,6 +831,8 @@ type Estimates struct {
 	Models       []*FeatureModel     `protobuf:"bytes,11,rep,name=models,proto3" json:"models,omitempty"`
 	// The ledger has left the format of version 0.3, and so can store that a request is the control of several plans.
 	SharesControls bool `protobuf:"varint,15,opt,name=shares_controls,json=sharesControls,proto3" json:"shares_controls,omitempty"`
+	// No gain, and no kept guardrail, rests on records from before a restore or an import. Version 0.4 cannot say so.
+	DoubtsOldGains bool `protobuf:"varint,16,opt,name=doubts_old_gains,json=doubtsOldGains,proto3" json:"doubts_old_gains,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -896,6 +898,13 @@ func (x *Estimates) GetModels() []*FeatureModel {
 func (x *Estimates) GetSharesControls() bool {
 	if x != nil {
 		return x.SharesControls
+	}
+	return false
+}
+
+func (x *Estimates) GetDoubtsOldGains() bool {
+	if x != nil {
+		return x.DoubtsOldGains
 	}
 	return false
 }
@@ -2345,7 +2354,7 @@ const file_ebb_v1_ledger_proto_rawDesc = "" +
 	"\ffrom_seconds\x18\n" +
 	" \x01(\x01R\vfromSeconds\x12\x1d\n" +
 	"\n" +
-	"to_seconds\x18\v \x01(\x01R\ttoSeconds\"\xf1\x01\n" +
+	"to_seconds\x18\v \x01(\x01R\ttoSeconds\"\x9b\x02\n" +
 	"\tEstimates\x12.\n" +
 	"\testimates\x18\x01 \x03(\v2\x10.ebb.v1.EstimateR\testimates\x12#\n" +
 	"\rpruned_before\x18\x02 \x01(\x03R\fprunedBefore\x128\n" +
@@ -2354,7 +2363,8 @@ const file_ebb_v1_ledger_proto_rawDesc = "" +
 	" \x03(\v2\x18.ebb.v1.GuardrailVerdictR\n" +
 	"guardrails\x12,\n" +
 	"\x06models\x18\v \x03(\v2\x14.ebb.v1.FeatureModelR\x06models\x12'\n" +
-	"\x0fshares_controls\x18\x0f \x01(\bR\x0esharesControls\"\x83\x05\n" +
+	"\x0fshares_controls\x18\x0f \x01(\bR\x0esharesControls\x12(\n" +
+	"\x10doubts_old_gains\x18\x10 \x01(\bR\x0edoubtsOldGains\"\x83\x05\n" +
 	"\bEstimate\x12\x18\n" +
 	"\asegment\x18\x01 \x01(\tR\asegment\x12\x12\n" +
 	"\x04plan\x18\x02 \x01(\tR\x04plan\x12\x18\n" +

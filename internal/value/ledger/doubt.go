@@ -1,0 +1,24 @@
+package ledger
+
+import (
+	"context"
+	"crypto/sha256"
+
+	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// doubtIfDue comes before any estimate. A node that ran version 0.4 may have passed over an import's doubt.
+// And a group that was rebuilt from an old disk has lost the records for which controllers withdrew a plan since.
+// Nothing stored says that an earlier leader has seen to the latter, so each process does it once.
+func (s service) doubtIfDue(ctx context.Context) error {
+	history := s.group.History()
+	if !s.machine.mayLackDoubt() && (s.doubted.Load() == history || !s.group.Forked()) {
+		return nil
+	}
+	nothing := sha256.Sum256(nil)
+	_, err := s.restoreEnd(ctx, &ebbv1.ScanEnd{EstimatorsSha256: nothing[:]})
+	if err == nil {
+		s.doubted.Store(history)
+	}
+	return err
+}
