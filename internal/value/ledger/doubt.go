@@ -7,6 +7,9 @@ import (
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
+// noEstimators is the checksum of a backup that holds nothing. Its restore only doubts the gains.
+var noEstimators = sha256.Sum256(nil)
+
 // doubtIfDue comes before any estimate. A node that ran version 0.4 may have passed over an import's doubt.
 // And a group that was rebuilt from an old disk has lost the records for which controllers withdrew a plan since.
 // Nothing stored says that an earlier leader has seen to the latter, so each process does it once.
@@ -15,8 +18,7 @@ func (s service) doubtIfDue(ctx context.Context) error {
 	if !s.machine.mayLackDoubt() && (s.doubted.Load() == history || !s.group.Forked()) {
 		return nil
 	}
-	nothing := sha256.Sum256(nil)
-	_, err := s.restoreEnd(ctx, &ebbv1.ScanEnd{EstimatorsSha256: nothing[:]})
+	_, err := s.restoreEnd(ctx, &ebbv1.ScanEnd{EstimatorsSha256: noEstimators[:]})
 	if err == nil {
 		s.doubted.Store(history)
 	}

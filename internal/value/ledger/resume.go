@@ -1,7 +1,9 @@
 package ledger
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"time"
 
@@ -16,22 +18,37 @@ const youngFor = 24 * time.Hour
 
 // yieldsTo reports whether the ledger is live but young, and has the id of the one that made a backup. Once it has adopted one,
 // it yields only to others from before then that have learned for no less long, which its own early backups have not.
-func (s service) yieldsTo(ctx context.Context, end *ebbv1.ScanEnd) bool {
+// It fails if it cannot tell, as when the upload is not the backup's.
+func (s service) yieldsTo(ctx context.Context, end *ebbv1.ScanEnd) (bool, error) {
 	m, now := s.machine.meta.Load(), s.surelyNow()
-	if end.GetMadeBy() != s.Info().FoundedAs || m.Stamp == 0 || s.group.CatchUp(ctx) != nil {
-		return false
+	if end.GetMadeBy() != s.Info().FoundedAs || m.Stamp == 0 {
+		return false, nil
 	}
-	backup := newEstimators()
+	if err := s.group.CatchUp(ctx); err != nil {
+		return false, s.unavailable(err)
+	}
+	var saved []byte
 	var at int64
 	var adopted time.Duration
-	err := s.group.View(ctx, func(_ context.Context, db pebble.Reader) error {
+	err := s.group.View(ctx, func(_ context.Context, db pebble.Reader) (err error) {
 		if errors.Is(get(db, tableDate.key(), decode(new(int64))), pebble.ErrNotFound) && m.Clock <= youngFor {
 			at = now
 		}
-		saved, err := uploaded(db)
-		return errors.Join(err, backup.decode(saved), getIfPresent(db, resumedKey(), decode(&at)), getIfPresent(db, adoptedClockKey(), decode(&adopted)))
+		saved, err = uploaded(db)
+		return errors.Join(err, getIfPresent(db, resumedKey(), decode(&at)), getIfPresent(db, adoptedClockKey(), decode(&adopted)))
 	})
-	return err == nil && end.GetNewest() <= at && now-at <= int64(youngFor.Seconds()) && backup.clock() >= adopted
+	switch sum := sha256.Sum256(saved); {
+	case err != nil:
+		return false, s.unavailable(err)
+	case end.GetNewest() > at || now-at > int64(youngFor.Seconds()):
+		return false, nil
+	case bytes.Equal(end.GetEstimatorsSha256(), noEstimators[:]):
+		return false, nil // A doubt brings none, and must not wait for an upload that was abandoned.
+	case !bytes.Equal(sum[:], end.GetEstimatorsSha256()):
+		return false, errCrossed
+	}
+	backup := newEstimators()
+	return backup.decode(saved) == nil && backup.clock() >= adopted, nil
 }
 
 // resumedKey is that of the Unix time when the ledger first went on from a backup's estimators.

@@ -6,6 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/lanternfeed/ebb/internal/value/ledger/block"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -77,5 +80,28 @@ func TestALedgerMadeAnewKnowsABackupOf04ByItsAddress(t *testing.T) {
 	}
 	if others, own := takesFrom(lost.addrs[0]), takesFrom(anew.addrs[0]); others || !own {
 		t.Errorf("it took those of another address: %v, and of its own: %v", others, own)
+	}
+}
+
+func TestALedgerMadeAnewAsksAgainForEstimatesThatWereClearedOnTheirWay(t *testing.T) {
+	t.Parallel()
+	lost, anew, source := newCluster(t, 1), newCluster(t, 1), newSource(1)
+	lost.send(source.entries(20, time.Now().Add(-time.Hour))) // It leads once this returns.
+	for minute := range 30 {
+		must(lost.hosts[0].node.group.Propose(patient(t), new(block.Block).AppendTo(commandAppend.with(uint64(time.Duration(1+minute)*time.Minute), nil))))
+	}
+	lost.send(source.entries(200, time.Now().Add(-time.Hour)))
+	anew.send(source.entries(2, time.Now()))
+	s, saved := service{Node: anew.hosts[0].node}, must(lost.hosts[0].node.machine.savedEstimators())
+	sum := sha256.Sum256(saved)
+	end := &ebbv1.ScanEnd{EstimatorsSha256: sum[:], Newest: time.Now().Add(-time.Hour).Unix(), MadeBy: s.Info().FoundedAs}
+	must(s.propose(patient(t), commandUpload.with(0, saved)))
+	must(0, anew.client.DoubtGains(patient(t)))
+	if done, err := s.restoreEnd(patient(t), end); status.Code(err) != codes.Aborted {
+		t.Fatalf("the restore ended with %v, %v", done, err)
+	}
+	must(s.propose(patient(t), commandUpload.with(0, saved)))
+	if !must(s.restoreEnd(patient(t), end)).EstimatesRestored {
+		t.Error("it declined them the second time")
 	}
 }

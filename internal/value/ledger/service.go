@@ -259,11 +259,16 @@ func (s service) Restore(ctx context.Context, part *ebbv1.ScanPart) (*ebbv1.Rest
 	}
 }
 
+// errCrossed has the caller send its estimates again.
+var errCrossed = status.Error(codes.Aborted, "another restore is sending its estimates")
+
 func (s service) restoreEnd(ctx context.Context, end *ebbv1.ScanEnd) (*ebbv1.RestoreResponse, error) {
 	if err := checkPruneTime(end.GetPrunedBefore(), s.cfg.WallClock().Unix()); err != nil {
 		return nil, err
 	}
-	if s.yieldsTo(ctx, end) {
+	if yields, err := s.yieldsTo(ctx, end); err != nil {
+		return nil, err
+	} else if yields {
 		defer func() { _, _ = s.appendLive(ctx, new(block.Block)) }() // It is live again, by this or by its next row.
 		s.resuming.Lock()
 		defer s.resuming.Unlock()
@@ -276,7 +281,7 @@ func (s service) restoreEnd(ctx context.Context, end *ebbv1.ScanEnd) (*ebbv1.Res
 	if err != nil {
 		return nil, err
 	} else if adoption[0] == adoptionCrossed {
-		return nil, status.Error(codes.Aborted, "another restore is sending its estimates")
+		return nil, errCrossed
 	}
 	return &ebbv1.RestoreResponse{EstimatesRestored: adoption[0] == adoptionDone}, nil
 }
