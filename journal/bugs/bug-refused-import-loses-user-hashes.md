@@ -8,6 +8,6 @@
 
 **Fix:** The key goes in a call of its own, before the refusal. That costs an import one more write.
 
-**Not traced:** With no traffic between the tries, two of three runs had about 12% of hashes changed, in one of them only in the first half second. A relay may have had the old key.
+The same tester saw [another cause](bug-import-ends-before-clients-have-its-key.md) of changed hashes.
 
 **Test:** `TestWithdrawalsAreNotImportedBesideALedgerNodeOfVersion04`.

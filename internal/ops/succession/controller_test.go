@@ -4,12 +4,17 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/client/choose"
+	"github.com/lanternfeed/ebb/internal/control/meter"
+	"github.com/lanternfeed/ebb/internal/control/peer"
 	"github.com/lanternfeed/ebb/internal/ops/admin"
 	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
 	"github.com/lanternfeed/ebb/internal/value/token"
@@ -112,5 +117,24 @@ func TestWithdrawalsAreNotImportedBesideALedgerNodeOfVersion04(t *testing.T) {
 	job.Into = to.Cluster
 	if must(job.FromFolder(ctx, from.dir)); len(must(to.inService(ctx)).GetWithdrawals()) != 1 {
 		t.Error("after the upgrade, the folder brings no withdrawal")
+	}
+}
+
+func TestNoLeaseHashesUsersInTheOldWayOnceAnImportHasEnded(t *testing.T) {
+	t.Parallel()
+	ctx, from, to := t.Context(), start(t, t.TempDir()), start(t, t.TempDir())
+	must(to.admin.Apply(ctx, admin.Author{}, []byte(testConfig)))
+	client := peer.StartClient(peer.ClientConfig{
+		Relays: []string{to.server.RelayAddr()}, Chooser: choose.NewChooser(1), Meter: meter.NewClient(1), Logger: slog.New(slog.DiscardHandler), OnGates: func([]peer.Gate) {},
+	})
+	defer client.Close()
+	for client.Signer() == nil {
+		time.Sleep(time.Millisecond)
+	}
+	old := must(to.inService(ctx)).GetKey()
+	must(0, from.server.Close())
+	must(Import{Into: to.Cluster, Timeout: time.Minute}.FromFolder(ctx, from.dir))
+	if leased := client.Stats().Expires > mono.Now(); leased && client.Signer().HasKey(old) {
+		t.Error("a client still gives returning users other hashes")
 	}
 }

@@ -54,7 +54,7 @@ func (i Import) FromFolder(ctx context.Context, dir string) (Result, error) {
 		err = errors.Join(err, unsaved)
 	}
 	if bequest != nil {
-		err = errors.Join(err, i.step(ctx, "importing the controller's state", func(ctx context.Context) error { return i.inherit(ctx, bequest, &result) }))
+		err = errors.Join(err, i.takeOver(ctx, func(context.Context) (*pb.Bequest, error) { return bequest, nil }, &result))
 	}
 	return result, err
 }

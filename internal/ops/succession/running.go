@@ -35,13 +35,7 @@ func (i Import) FromCluster(ctx context.Context, from *Cluster) (Result, error) 
 	}
 	// Until then the source's gates may still work, unseen by a stop or a cap of the target.
 	wait.Sleep(ctx, time.Until(leasesEnd))
-	err := i.step(ctx, "importing the controllers' state", func(ctx context.Context) error {
-		bequest, err := from.admin.Bequest(ctx)
-		if err != nil {
-			return err
-		}
-		return i.inherit(ctx, bequest, &result)
-	})
+	err := i.takeOver(ctx, from.admin.Bequest, &result)
 	return result, err
 }
 

@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/spelling"
+	"github.com/lanternfeed/ebb/internal/base/wait"
+	"github.com/lanternfeed/ebb/internal/control/lease"
 	"github.com/lanternfeed/ebb/internal/ops/admin"
 	"github.com/lanternfeed/ebb/internal/ops/config"
 	"github.com/lanternfeed/ebb/internal/quorum"
@@ -167,8 +169,23 @@ func (c *Cluster) keepsWithdrawals(ctx context.Context) error {
 	return nil
 }
 
+// takeOver is the last step of an import. It ends, even if it fails, only once every lease hashes users as the target now does.
+func (i Import) takeOver(ctx context.Context, bequeath func(context.Context) (*pb.Bequest, error), result *Result) error {
+	var leasesEnd time.Time
+	err := i.step(ctx, "importing the controllers' state", func(ctx context.Context) error {
+		source, err := bequeath(ctx)
+		if err != nil {
+			return err
+		}
+		return i.inherit(ctx, source, result, func() { leasesEnd = time.Now().Add(lease.Max) })
+	})
+	wait.Sleep(ctx, time.Until(leasesEnd))
+	return err
+}
+
 // inherit gives the target what the source's controllers held. Whatever holds work back goes before the configuration that starts it.
-func (i Import) inherit(ctx context.Context, source *pb.Bequest, result *Result) error {
+// It calls rekeyed if it has changed the key of a target whose clients may be issuing tokens.
+func (i Import) inherit(ctx context.Context, source *pb.Bequest, result *Result, rekeyed func()) error {
 	to := i.Into.admin
 	target, err := to.Bequest(ctx)
 	if err != nil {
@@ -202,7 +219,9 @@ func (i Import) inherit(ctx context.Context, source *pb.Bequest, result *Result)
 		}
 	}
 	if err == nil && hasNoUsers(target, result) { // This goes before any refusal, since the target may have users by the next try.
-		err = to.Inherit(ctx, &pb.InheritRequest{UserKey: source.GetKey()})
+		if err = to.Inherit(ctx, &pb.InheritRequest{UserKey: source.GetKey()}); len(target.GetConfig()) > 0 {
+			rekeyed()
+		}
 	}
 	if err == nil && i.Into.ledger != nil && withdraws(source) { // Its own ledger may come later, or never.
 		if err = i.Into.keepsWithdrawals(ctx); err == nil {
