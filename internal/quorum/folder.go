@@ -177,10 +177,7 @@ func (f *folder) owe(committed raftlog.Position) error {
 // installation of a snapshot, either of which a crash may have cut short.
 func (f *folder) align() error {
 	if founders := f.identity.Load().AdmittedBy; founders.GetVersion() == founding && f.store.Applied().Index == 0 {
-		err := f.store.Apply(founding, func(pebble.Reader, *pebble.Batch) (*pb.QuorumApplied, error) {
-			return &pb.QuorumApplied{Index: founding, Term: founding, Roster: founders}, nil
-		})
-		if err := errors.Join(err, f.store.Flush(context.Background())); err != nil {
+		if err := errors.Join(f.applyFounding(founders), f.store.Flush(context.Background())); err != nil {
 			return err
 		}
 	}
@@ -192,6 +189,12 @@ func (f *folder) align() error {
 		return nil
 	}
 	return f.log.Restart(f.hardState(applied.Term), raftlog.Position{Term: applied.Term, Index: applied.Index})
+}
+
+func (f *folder) applyFounding(founders *pb.QuorumRoster) error {
+	return f.store.Apply(founding, func(pebble.Reader, *pebble.Batch) (*pb.QuorumApplied, error) {
+		return &pb.QuorumApplied{Index: founding, Term: founding, Roster: founders}, nil
+	})
 }
 
 // hardState returns the saved one, advanced to at least term and to what has been applied.

@@ -58,13 +58,16 @@ func (f *folder) fenceIfRetiring(entries []*raftpb.Entry) error {
 }
 
 // RetireFolder marks a stopped node's folder so that no version starts on it again, and then calls read with all that
-// its log holds. The database may be damaged. If damage keeps the folder from loading, read also gets the proposals
-// that the database may lack, and the damage is returned. It uses Group, Dir, FS, StateMachine, Tune and Logger, and is safe to repeat.
+// its log holds. The database may be damaged. If damage keeps the folder from loading, that is returned, and read gets a database
+// made anew from the log if that is whole, or else what is left and the proposals that it may lack.
+// It uses Group, Dir, FS, StateMachine, Tune and Logger, and is safe to repeat.
 // The error wraps fs.ErrNotExist if there is no such folder.
 func RetireFolder(ctx context.Context, cfg Config, successor identity.ID, read func(db pebble.Reader, unapplied [][]byte) error) (err error) {
 	cfg.FS, cfg.Logger = cmp.Or(cfg.FS, vfs.Default), cmp.Or(cfg.Logger, slog.Default())
 	if _, err := cfg.FS.Stat(cfg.path(identityFile)); err != nil {
-		return err
+		if _, noLog := cfg.FS.Stat(cfg.path(logDir)); noLog != nil {
+			return err
+		}
 	}
 	cfg.RetainBytes = cfg.usualRetention()
 	lock, f := &anchor{fs: cfg.FS, dir: cfg.Dir}, newFolder(&cfg)
@@ -80,20 +83,57 @@ func RetireFolder(ctx context.Context, cfg Config, successor identity.ID, read f
 		return f.setIdentity(func(i *pb.QuorumIdentity) { i.Format, i.Successor = retiredFormat, successor.String() })
 	}
 	damage := f.openToRetire(mark)
-	if damage == nil {
-		return f.store.ViewDamaged(ctx, func(db pebble.Reader) error { return read(db, nil) })
+	var wasRead bool
+	view := func() error {
+		return f.store.ViewDamaged(ctx, func(db pebble.Reader) error {
+			wasRead = true
+			return read(db, nil)
+		})
 	}
-	if !errors.Is(damage, store.ErrDamaged) && !errors.Is(damage, raftlog.ErrCorrupt) || f.loadIdentity() != nil {
+	if damage == nil {
+		damage = view()
+	}
+	if wasRead || !errors.Is(damage, raftlog.ErrCorrupt) { // Damage to the database is of that kind too.
 		return damage
+	}
+	if err := f.loadIdentity(); err == nil {
+		if err := mark(); err != nil {
+			return errors.Join(err, damage)
+		}
+	} else if !errors.Is(err, raftlog.ErrCorrupt) { // No version starts on a folder without a sound identity.
+		return damage
+	}
+	if f.logIsWhole() && f.replayInMemory() == nil {
+		return errors.Join(view(), damage)
 	}
 	closeFolder()
 	return errors.Join(store.ViewWreck(cfg.storeConfig(nil), func(db pebble.Reader, applied uint64) error {
-		if err := mark(); err != nil {
-			return err
+		if cfg.StateMachine.Load(db) != nil { // The log may still hold what the damage hides.
+			applied = 0
 		}
 		entries, unread := raftlog.Salvage(cfg.FS, cfg.path(logDir), applied)
 		return errors.Join(read(db, proposalsIn(entries)), unread)
 	}), damage)
+}
+
+// logIsWhole reports whether the log reaches from the founding to the last entry that was acknowledged.
+func (f *folder) logIsWhole() bool {
+	synced, err := f.receipts.last()
+	return f.log != nil && f.log.Base() == founding && err == nil && synced <= f.log.Last().Index
+}
+
+// replayInMemory puts what a whole log adds up to in the place of the folder's store. No file changes.
+func (f *folder) replayInMemory() (err error) {
+	_ = closeOnce(&f.store) // It is known to be damaged.
+	cfg := f.cfg.storeConfig(func(error) {})
+	cfg.FS = vfs.NewMem()
+	if f.store, err = store.Open(cfg); err != nil {
+		return err
+	}
+	if err := f.applyFounding(f.identity.Load().AdmittedBy); err != nil {
+		return err
+	}
+	return f.replay(f.log.Last().Index)
 }
 
 // openToRetire marks the folder before it applies entries that may not have been committed.

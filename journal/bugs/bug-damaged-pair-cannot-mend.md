@@ -14,4 +14,4 @@ With `-splice-seeds 3000`, each copy with a random bit of a table flipped, 1,705
 
 **Cost:** the node is out of its group during a splice, which stops a group of three that has lost its third disk. It needs room for two more copies.
 
-**Left:** a key that neither can read is lost, short of a backup. A damaged index or footer hides its table's whole range of keys. Nothing is spliced from a peer that has a missing or unreadable file, or if the replay meets the damage. [Databases that do not load](bug-damaged-trio-never-splices.md) came later.
+**Left:** a key that neither can read is lost, short of a backup. A damaged index or footer hides its table's whole range of keys. Nothing is spliced from a peer that has an unreadable file or a damaged manifest, or if the replay meets the damage. [Databases that do not load](bug-damaged-trio-never-splices.md) came later.

@@ -68,7 +68,7 @@ func (c Config) options() *pebble.Options {
 }
 
 func (c Config) openDatabase(dir string) (*database, error) {
-	if err := syncManifests(c.FS, dir); err != nil {
+	if err := prepare(c.FS, dir); err != nil {
 		return nil, err
 	}
 	d := &database{dir: dir, guard: newGuard(c.FS, c.Logger)}
@@ -85,14 +85,17 @@ func (c Config) openDatabase(dir string) (*database, error) {
 	return d, nil
 }
 
-// syncManifests makes durable what a killed process left in the page cache,
-// before pebble deletes tables, or we delete log, on its word.
-func syncManifests(fs vfs.FS, dir string) error {
+// prepare makes durable the manifests that a killed process left in the page cache, before pebble deletes tables, or we delete
+// log, on their word. It deletes pebble's note of its options, which holds no data and has no checksum, but can fail an Open.
+func prepare(fs vfs.FS, dir string) error {
 	names, err := raftlog.MakeAndList(fs, dir)
 	if err != nil {
 		return err
 	}
 	for _, name := range names {
+		if strings.HasPrefix(name, optionsPrefix) {
+			_ = fs.Remove(fs.PathJoin(dir, name)) // If it stays, it is most likely sound.
+		}
 		if !strings.HasPrefix(name, "MANIFEST-") {
 			continue
 		}

@@ -14,7 +14,7 @@ import (
 func (c Config) Survey(ranges []pebble.KeyRange) (index uint64, found bool, err error) {
 	live, err := c.liveDir()
 	if err == nil {
-		err = syncManifests(c.FS, live)
+		err = prepare(c.FS, live)
 	}
 	if err != nil {
 		return 0, false, err

@@ -13,7 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
-const tableSuffix = ".sst"
+const tableSuffix, optionsPrefix = ".sst", "OPTIONS-"
 
 // guard turns the disk errors that pebble answers by ending the process into a
 // crash of the database alone. After the first, nothing more reaches the disk, so

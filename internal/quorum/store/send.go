@@ -85,7 +85,7 @@ func (c Config) SendFolder(dir string, held map[string]bool, send func(*pb.Quoru
 	var lacking []file
 	var total uint64
 	for _, name := range names {
-		if strings.HasPrefix(name, "OPTIONS-") { // It has no checksum, and the receiver writes its own.
+		if strings.HasPrefix(name, optionsPrefix) { // It has no checksum, and the receiver writes its own.
 			continue
 		}
 		stamp, size, err := stampOf(fs, fs.PathJoin(dir, name))

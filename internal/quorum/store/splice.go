@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -93,6 +92,7 @@ func (b borrower) Get(key []byte) ([]byte, io.Closer, error) {
 func (c Config) openDamaged(dir string) (*database, error) {
 	d, options := &database{dir: dir, guard: newGuard(c.FS, c.Logger)}, c.options()
 	d.guard.protect(options)
+	options.DisableConsistencyCheck = true // A table that is short or missing is damage like any other.
 	options.ReadOnly, options.EventListener = true, &pebble.EventListener{
 		BackgroundError: func(error) {}, DataCorruption: func(pebble.DataCorruptionInfo) {},
 	}
@@ -162,9 +162,9 @@ func (d *database) fillRange(ctx context.Context, start, end []byte, sources ...
 			return fmt.Errorf("the newer database is damaged at %q, which may have changed since the older: %w", next, damage)
 		case stuck == len(sources):
 			// A read opens the next table of every level, so the damage that stops one source may be far ahead.
-			nearer, err := nextTable(sources, next, bound)
-			if err != nil || bytes.Equal(nearer, bound) {
-				return fmt.Errorf("both databases are damaged at %q: %w", next, errors.Join(damage, err))
+			nearer := nextTable(sources, next, bound)
+			if bytes.Equal(nearer, bound) {
+				return fmt.Errorf("both databases are damaged at %q: %w", next, damage)
 			}
 			bound, stuck = nearer, 0
 		}
@@ -172,17 +172,15 @@ func (d *database) fillRange(ctx context.Context, start, end []byte, sources ...
 }
 
 // nextTable returns the first key after start at which a source's table begins, or end if none does before that.
-func nextTable(sources []*database, start, end []byte) ([]byte, error) {
+func nextTable(sources []*database, start, end []byte) []byte {
 	for _, source := range sources {
-		levels, err := source.DB.SSTables()
-		if err != nil {
-			return nil, err
-		}
-		for _, table := range slices.Concat(levels...) {
-			if first := table.Smallest.UserKey; bytes.Compare(first, start) > 0 && (end == nil || bytes.Compare(first, end) < 0) {
-				end = first
+		for _, level := range source.DB.DebugCurrentVersion().Levels { // SSTables fails if a file is missing.
+			for table := range level.All() {
+				if first := table.Smallest().UserKey; bytes.Compare(first, start) > 0 && (end == nil || bytes.Compare(first, end) < 0) {
+					end = first
+				}
 			}
 		}
 	}
-	return bytes.Clone(end), nil
+	return bytes.Clone(end)
 }

@@ -168,3 +168,72 @@ func TestDamageInALaterTableHidesNoEarlierKeyFromASplice(t *testing.T) {
 		must(0, closer.Close())
 	}
 }
+
+// The table holds a newer value and a deletion, and what it covers must not show through.
+func TestATableThatIsShortOrMissingHidesOnlyItsOwnKeys(t *testing.T) {
+	for name, damage := range map[string]func(vfs.FS, string) error{
+		"missing": vfs.FS.Remove,
+		"empty":   func(fs vfs.FS, path string) error { return raftlog.WriteFile(fs, path, nil) },
+		"short": func(fs vfs.FS, path string) error {
+			data := must(raftlog.ReadFile(fs, path))
+			return raftlog.WriteFile(fs, path, data[:len(data)-8])
+		},
+	} {
+		own := Config{FS: vfs.NewMem(), Dir: "own", Load: func(pebble.Reader) error { return nil }, Failed: func(error) {}, Logger: slog.New(slog.DiscardHandler)}
+		own.Tune = func(o *pebble.Options) {
+			o.DisableAutomaticCompactions = true
+			o.Experimental.SpanPolicyFunc = func(start []byte) (pebble.SpanPolicy, []byte, error) {
+				return pebble.SpanPolicy{}, []byte{start[0] + 1}, nil
+			}
+		}
+		other := own
+		other.Dir = "other"
+		for damaged, cfg := range map[string]Config{"j2": own, "b": other} {
+			s := must(Open(cfg))
+			for i, keys := range [][]string{{"b", "j1", "j2", "j3"}, {"j2"}} {
+				must(0, s.Apply(uint64(i+1), func(_ pebble.Reader, batch *pebble.Batch) (*pb.QuorumApplied, error) {
+					for _, key := range keys {
+						must(0, batch.Set([]byte(key), fmt.Append(nil, i), nil))
+					}
+					if i > 0 {
+						must(0, batch.Delete([]byte("j3"), nil))
+					}
+					return &pb.QuorumApplied{Index: uint64(i + 1), Term: 1}, nil
+				}))
+				must(0, s.Flush(t.Context()))
+			}
+			db := s.live.Load()
+			tables := slices.Concat(must(db.DB.SSTables())...)
+			must(0, s.Close())
+			table := tables[slices.IndexFunc(tables, func(table pebble.SSTableInfo) bool { return string(table.Smallest.UserKey) == damaged })]
+			must(0, damage(cfg.FS, cfg.FS.PathJoin(db.dir, table.BackingSSTNum.String()+".sst")))
+		}
+		read := func(db pebble.Reader) (got string) {
+			for _, key := range []string{"b", "j1", "j2", "j3"} {
+				switch value, closer, err := db.Get([]byte(key)); {
+				case err == nil:
+					got += string(value)
+					must(0, closer.Close())
+				case errors.Is(err, pebble.ErrNotFound):
+					got += "-"
+				default:
+					got += "?"
+				}
+			}
+			return got
+		}
+		var wreck string
+		if err := ViewWreck(own, func(db pebble.Reader, _ uint64) error { wreck = read(db); return nil }); err != nil || wreck != "00??" {
+			t.Errorf("%s: the wreck gives %q, %v", name, wreck, err)
+		}
+		if err := own.Splice(t.Context(), "other/"+fmt.Sprintf(liveName, 0), "spliced", nil); err != nil {
+			t.Fatalf("%s: %v", name, err)
+		}
+		must(0, own.Replace("spliced"))
+		s := must(Open(own))
+		if got := read(s.live.Load().DB); got != "001-" {
+			t.Errorf("%s: the splice gives %q", name, got)
+		}
+		must(0, s.Close())
+	}
+}

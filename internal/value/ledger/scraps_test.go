@@ -4,13 +4,18 @@ import (
 	"context"
 	"errors"
 	"io"
+	"maps"
+	"path"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lanternfeed/ebb/internal/quorum/raftlog"
+	"github.com/lanternfeed/ebb/internal/value/token"
+	"github.com/lanternfeed/ebb/internal/value/uplift"
 	"github.com/lanternfeed/ebb/internal/wire/identity"
 )
 
@@ -125,5 +130,65 @@ func TestAFoldersKeysFollowItsRecords(t *testing.T) {
 	}))
 	if after := keys(); slices.Max(during) > 0 || after != 1 {
 		t.Errorf("it had %v keys while records came, and then %d", during, after)
+	}
+}
+
+func TestNoDamagedFileKeepsTheRestOfAFolderFromBeingSalvaged(t *testing.T) {
+	t.Parallel()
+	const state = "ledger/state/db-0000000000000000"
+	stray, source := newCluster(t, 1, func(cfg *Config) { cfg.Quorum.RetainBytes = 16 << 20 }), newSource(1)
+	n := stray.hosts[0].node
+	flush := func() { must(0, n.group.Compact(patient(t), []byte{0}, []byte{0xff})) }
+	stray.send(source.entries(smallLayout.blockRows, time.Now()))
+	flush()
+	whole, early := stray.hosts[0].image(), maps.Clone(source.want)
+	must(0, n.group.ShedLog(patient(t)))
+	stray.send(source.entries(5, time.Now()))
+	flush()
+	stray.send(source.entries(5, time.Now()))
+	stray.powerOff(0)
+	late := maps.Clone(source.want)
+	maps.DeleteFunc(late, func(id token.ID, _ uplift.Record) bool { _, had := early[id]; return had })
+
+	spoil := func(pattern string, change func([]byte) []byte) func(vfs.FS) {
+		return func(disk vfs.FS) {
+			dir := disk.PathDir(pattern)
+			for _, name := range must(disk.List(dir)) {
+				if file := disk.PathJoin(dir, name); must(path.Match(pattern, file)) {
+					if data := must(raftlog.ReadFile(disk, file)); change == nil {
+						must(0, disk.Remove(file))
+					} else {
+						must(0, raftlog.WriteFile(disk, file, change(data)))
+					}
+				}
+			}
+		}
+	}
+	zeroed := func(data []byte) []byte { clear(data[:16]); return data }
+	for name, c := range map[string]struct {
+		damage func(vfs.FS)
+		left   recordSet // once the log has been cut
+	}{
+		"short tables":   {spoil(state+"/*.sst", func(data []byte) []byte { return data[:len(data)-8] }), late},
+		"missing tables": {spoil(state+"/*.sst", nil), late},
+		"the manifest":   {spoil(state+"/MANIFEST-*", zeroed), late},
+		"the options":    {spoil(state+"/OPTIONS-*", func([]byte) []byte { return []byte("[Version]\n  pebble_vers") }), source.want},
+		"the identity":   {spoil("ledger/IDENTITY", zeroed), source.want},
+		"no identity":    {spoil("ledger/IDENTITY", nil), source.want},
+	} {
+		for disk, want := range map[*vfs.MemFS]recordSet{whole: early, stray.hosts[0].disk: c.left} {
+			to, cfg := newCluster(t, 1), n.cfg
+			cfg.Quorum.FS = disk.CrashClone(vfs.CrashCloneCfg{})
+			c.damage(cfg.Quorum.FS)
+			done, err := SalvageFolder(patient(t), cfg, identity.ID{Ledger: to.client.ID()}, to.client)
+			hasAll := disk == whole || len(want) > len(late)
+			if got := to.read(0); errors.Is(err, raftlog.ErrCorrupt) == (name == "the options") || !maps.Equal(got, want) {
+				t.Errorf("%s: it took %d of %d records, with %v and %v", name, len(got), len(want), done, err)
+			}
+			if keys := must(to.client.Keys(patient(t))); hasAll && (len(keys) != 1 || !done.GetEstimatesRestored()) {
+				t.Errorf("%s: it took %d keys, with %v", name, len(keys), done)
+			}
+			to.powerOff(0)
+		}
 	}
 }
