@@ -88,6 +88,7 @@ func (s single) withOldNode(t *testing.T) *Cluster {
 	pb.RegisterLedgerServer(node, oldNode{})
 	go func() { _ = node.Serve(listener) }()
 	mixed := *s.Cluster
+	mixed.patience = time.Minute
 	mixed.ledger = must(ledgerclient.New(ledgerclient.Config{Addrs: []string{s.server.Addr(), listener.Addr().String()}, Transport: transport.Config{Cluster: s.ID.String()}}))
 	t.Cleanup(func() { node.Stop(); _ = mixed.ledger.Close() })
 	return &mixed
@@ -136,5 +137,37 @@ func TestNoLeaseHashesUsersInTheOldWayOnceAnImportHasEnded(t *testing.T) {
 	must(Import{Into: to.Cluster, Timeout: time.Minute}.FromFolder(ctx, from.dir))
 	if leased := client.Stats().Expires > mono.Now(); leased && client.Signer().HasKey(old) {
 		t.Error("a client still gives returning users other hashes")
+	}
+}
+
+// withOldController lists one more controller, which lacks the calls that 0.4 lacks.
+func (s single) withOldController(t *testing.T) *Cluster {
+	node, listener, err := transport.Config{}.GRPCServer("127.0.0.1:0")
+	must(0, err)
+	go func() { _ = node.Serve(listener) }()
+	t.Cleanup(node.Stop)
+	mixed := *s.Cluster
+	mixed.patience = time.Minute
+	mixed.groups = slices.Clone(mixed.groups)
+	mixed.groups[0].Addrs = []string{s.server.Addr(), listener.Addr().String()}
+	return &mixed
+}
+
+func TestNoImportSucceedsBesideAControllerThatWouldDropWhatPlansHaveLearned(t *testing.T) {
+	t.Parallel()
+	ctx, from, to := t.Context(), start(t, t.TempDir()), start(t, t.TempDir())
+	must(from.admin.Apply(ctx, admin.Author{}, []byte(testConfig)))
+	must(0, from.admin.Inherit(ctx, new(pb.InheritRequest))) // It saves the plan.
+	must(from.admin.Stop(ctx, admin.Author{}))
+	for source, target := range map[*Cluster]*Cluster{from.withOldController(t): to.Cluster, from.Cluster: to.withOldController(t)} {
+		if _, err := (Import{Into: target, Timeout: time.Minute}).FromCluster(ctx, source); !errors.Is(err, errOldController) {
+			t.Fatalf("a running cluster gave %v", err)
+		}
+	}
+	must(from.inService(ctx))
+	must(0, from.server.Close())
+	_, err := Import{Into: to.withOldController(t), Timeout: time.Minute}.FromFolder(ctx, from.dir)
+	if !errors.Is(err, errOldController) || must(to.inService(ctx)).GetControls().GetStop() == nil {
+		t.Errorf("a folder must bring its stop and then fail, and gave %v", err)
 	}
 }

@@ -52,6 +52,9 @@ func (i Import) check(ctx context.Context, from *Cluster) error {
 	if err := i.retire(ctx, from, true); err != nil {
 		return err
 	}
+	if err := errors.Join(from.passesBelongings(ctx), i.Into.passesBelongings(ctx)); err != nil {
+		return err
+	}
 	source, err := from.admin.Bequest(ctx)
 	if err != nil {
 		return err

@@ -13,6 +13,10 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/lanternfeed/ebb/internal/base/spelling"
 	"github.com/lanternfeed/ebb/internal/base/wait"
 	"github.com/lanternfeed/ebb/internal/control/lease"
@@ -32,11 +36,13 @@ type Cluster struct {
 	admin  *admin.Client
 	ledger *ledgerclient.Client // nil if it has none
 	groups []quorum.Admin       // the controllers first
+	// patience is how long a node has to show its version.
+	patience time.Duration
 }
 
 // Find waits until ctx ends for the cluster that [admin.Dial] would choose.
 func Find(ctx context.Context, t transport.Config, addrs []string) (_ *Cluster, err error) {
-	c := new(Cluster)
+	c := &Cluster{patience: 2 * time.Second}
 	if c.admin, err = admin.Dial(t, addrs); err != nil {
 		return nil, err
 	}
@@ -157,13 +163,35 @@ func withdraws(source *pb.Bequest) bool {
 
 var errOldLedger = errors.New("the source has withdrawn plans, which an earlier version's ledger could let return: upgrade all of this cluster's ledger nodes, and import again")
 
+var errOldController = errors.New("a controller runs an earlier version, which would drop the plans' cuts and feature weights: upgrade it, and import again")
+
+// passesBelongings fails if a controller answers as one of 0.4, which neither gives nor takes them.
+func (c *Cluster) passesBelongings(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, c.patience)
+	defer cancel()
+	var asking errgroup.Group
+	for _, addr := range c.groups[0].Addrs {
+		asking.Go(func() error {
+			conn, err := c.groups[0].Transport.GRPCClient(addr, transport.Server)
+			if err != nil {
+				return err
+			}
+			defer conn.Close()
+			if _, err := pb.NewAdminClient(conn).GetControls(ctx, new(pb.GetControlsRequest)); status.Code(err) == codes.Unimplemented {
+				return fmt.Errorf("%s: %w", addr, errOldController)
+			}
+			return nil
+		})
+	}
+	return asking.Wait()
+}
+
 // keepsWithdrawals fails if a ledger node answers as one of 0.4, which ignores DoubtGains and keeps its old gains through an upgrade.
 func (c *Cluster) keepsWithdrawals(ctx context.Context) error {
-	const patience = 2 * time.Second
 	if _, err := c.ledger.Leader(ctx); err != nil { // It names the other nodes.
 		return err
 	}
-	if ledgerclient.SomePlainOnly(c.ledger.DescribeAll(ctx, c.ledger.Addrs(), patience).GetNodes()) {
+	if ledgerclient.SomePlainOnly(c.ledger.DescribeAll(ctx, c.ledger.Addrs(), c.patience).GetNodes()) {
 		return errOldLedger
 	}
 	return nil
@@ -237,6 +265,9 @@ func (i Import) inherit(ctx context.Context, source *pb.Bequest, result *Result,
 	}
 	if err == nil && takes { // Until its services existed, the target had room for only one, and no plan or pool to cut.
 		err = to.Inherit(ctx, &pb.InheritRequest{Costs: source.GetCosts(), Belongings: source.GetBelongings()})
+	}
+	if err == nil && len(source.GetBelongings()) > 0 {
+		err = i.Into.passesBelongings(ctx)
 	}
 	if err != nil {
 		return err
