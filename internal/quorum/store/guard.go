@@ -78,6 +78,10 @@ func (g *guard) Create(name string, category vfs.DiskWriteCategory) (vfs.File, e
 	return infallible{file, g}, nil
 }
 
+func (g *guard) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
+	return openChecked(g.FS, name, opts...)
+}
+
 // Rename hides its errors, as Create does. Pebble never renames a table.
 func (g *guard) Rename(oldname, newname string) error {
 	return g.hide(g.FS.Rename(oldname, newname))

@@ -50,7 +50,7 @@ func (d *database) tables() (paths []string, err error) {
 
 // checkTable verifies the checksums that were made when the table was written.
 func (c Config) checkTable(ctx context.Context, path string) error {
-	file, err := c.FS.Open(path)
+	file, err := openChecked(c.FS, path)
 	if err != nil {
 		return err
 	}
