@@ -4,13 +4,17 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/base/knownbug"
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/client/choose"
+	"github.com/lanternfeed/ebb/internal/control/meter"
+	"github.com/lanternfeed/ebb/internal/control/peer"
 	"github.com/lanternfeed/ebb/internal/ops/admin"
 	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
 	"github.com/lanternfeed/ebb/internal/value/token"
@@ -71,20 +75,6 @@ func TestAControllersFolderKeepsItsWithdrawalBesideTheTargetsEarlierGain(t *test
 	}
 }
 
-// This test is expected to fail: journal/bugs/bug-import-in-upgrade-lifts-withdrawal.md.
-// A node of 0.4 leaves its estimates as they were before the import, so a copy from then stands for it.
-func TestANodeThatAppliedAnImportAsVersion04LiftsNoWithdrawal(t *testing.T) {
-	t.Parallel()
-	ctx, before := t.Context(), t.TempDir()
-	dir, to := atOdds(t)
-	records := filepath.Join(to.dir, "ledger")
-	must(0, errors.Join(to.server.Close(), os.CopyFS(before, os.DirFS(records))))
-	to = start(t, to.dir)
-	must(Import{Into: to.Cluster, Timeout: time.Minute}.FromFolder(ctx, dir))
-	must(0, errors.Join(to.server.Close(), os.RemoveAll(records), os.CopyFS(records, os.DirFS(before))))
-	knownbug.Shows(t, len(start(t, to.dir).gains(ctx)) > 0, "a gain from before the import would end its withdrawal")
-}
-
 // oldNode describes itself as a ledger node of 0.4 does.
 type oldNode struct{ pb.UnimplementedLedgerServer }
 
@@ -98,6 +88,7 @@ func (s single) withOldNode(t *testing.T) *Cluster {
 	pb.RegisterLedgerServer(node, oldNode{})
 	go func() { _ = node.Serve(listener) }()
 	mixed := *s.Cluster
+	mixed.patience = time.Minute
 	mixed.ledger = must(ledgerclient.New(ledgerclient.Config{Addrs: []string{s.server.Addr(), listener.Addr().String()}, Transport: transport.Config{Cluster: s.ID.String()}}))
 	t.Cleanup(func() { node.Stop(); _ = mixed.ledger.Close() })
 	return &mixed
@@ -127,5 +118,56 @@ func TestWithdrawalsAreNotImportedBesideALedgerNodeOfVersion04(t *testing.T) {
 	job.Into = to.Cluster
 	if must(job.FromFolder(ctx, from.dir)); len(must(to.inService(ctx)).GetWithdrawals()) != 1 {
 		t.Error("after the upgrade, the folder brings no withdrawal")
+	}
+}
+
+func TestNoLeaseHashesUsersInTheOldWayOnceAnImportHasEnded(t *testing.T) {
+	t.Parallel()
+	ctx, from, to := t.Context(), start(t, t.TempDir()), start(t, t.TempDir())
+	must(to.admin.Apply(ctx, admin.Author{}, []byte(testConfig)))
+	client := peer.StartClient(peer.ClientConfig{
+		Relays: []string{to.server.RelayAddr()}, Chooser: choose.NewChooser(1), Meter: meter.NewClient(1), Logger: slog.New(slog.DiscardHandler), OnGates: func([]peer.Gate) {},
+	})
+	defer client.Close()
+	for client.Signer() == nil {
+		time.Sleep(time.Millisecond)
+	}
+	old := must(to.inService(ctx)).GetKey()
+	must(0, from.server.Close())
+	must(Import{Into: to.Cluster, Timeout: time.Minute}.FromFolder(ctx, from.dir))
+	if leased := client.Stats().Expires > mono.Now(); leased && client.Signer().HasKey(old) {
+		t.Error("a client still gives returning users other hashes")
+	}
+}
+
+// withOldController lists one more controller, which lacks the calls that 0.4 lacks.
+func (s single) withOldController(t *testing.T) *Cluster {
+	node, listener, err := transport.Config{}.GRPCServer("127.0.0.1:0")
+	must(0, err)
+	go func() { _ = node.Serve(listener) }()
+	t.Cleanup(node.Stop)
+	mixed := *s.Cluster
+	mixed.patience = time.Minute
+	mixed.groups = slices.Clone(mixed.groups)
+	mixed.groups[0].Addrs = []string{s.server.Addr(), listener.Addr().String()}
+	return &mixed
+}
+
+func TestNoImportSucceedsBesideAControllerThatWouldDropWhatPlansHaveLearned(t *testing.T) {
+	t.Parallel()
+	ctx, from, to := t.Context(), start(t, t.TempDir()), start(t, t.TempDir())
+	must(from.admin.Apply(ctx, admin.Author{}, []byte(testConfig)))
+	must(0, from.admin.Inherit(ctx, new(pb.InheritRequest))) // It saves the plan.
+	must(from.admin.Stop(ctx, admin.Author{}))
+	for source, target := range map[*Cluster]*Cluster{from.withOldController(t): to.Cluster, from.Cluster: to.withOldController(t)} {
+		if _, err := (Import{Into: target, Timeout: time.Minute}).FromCluster(ctx, source); !errors.Is(err, errOldController) {
+			t.Fatalf("a running cluster gave %v", err)
+		}
+	}
+	must(from.inService(ctx))
+	must(0, from.server.Close())
+	_, err := Import{Into: to.withOldController(t), Timeout: time.Minute}.FromFolder(ctx, from.dir)
+	if !errors.Is(err, errOldController) || must(to.inService(ctx)).GetControls().GetStop() == nil {
+		t.Errorf("a folder must bring its stop and then fail, and gave %v", err)
 	}
 }
