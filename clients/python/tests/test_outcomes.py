@@ -11,6 +11,7 @@ import subprocess
 import sys
 import threading
 import time
+import types
 from pathlib import Path
 
 import pytest
@@ -408,6 +409,32 @@ def test_a_folder_that_hangs_holds_up_only_one_batch(ledger, idle_recorder, monk
     finally:
         mended.set()
     assert idle_recorder.close()
+
+
+def test_reading_a_left_file_keeps_the_interpreter_from_baseline_only_briefly(spool, monkeypatch):
+    leftovers, known, sleep = _leftovers.Leftovers(_folder.Folder()), [0], time.sleep
+
+    def pause(seconds):
+        if threading.current_thread() is not threading.main_thread():
+            return sleep(seconds)
+        known.append(len(leftovers._earliest))
+
+    save(spool / "1-f.outcomes", range(2000))
+    monkeypatch.setattr(time, "sleep", pause)
+    leftovers.learn()
+    assert known[-1] == 2000 and max(after - before for before, after in itertools.pairwise(known)) <= 50
+
+
+def test_a_batch_waits_for_first_values_as_long_as_they_are_being_read():
+    leftovers, waits = _leftovers.Leftovers(_folder.Folder()), []
+
+    def wait(seconds):
+        waits.append(seconds)
+        leftovers._give_way()
+        return len(waits) == 3
+
+    leftovers.await_reading(types.SimpleNamespace(wait=wait), PATIENCE)
+    assert len(waits) == 3
 
 
 def test_the_spool_files_of_0_4_are_sent_whole(ledger, spool):

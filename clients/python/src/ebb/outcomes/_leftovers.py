@@ -14,6 +14,7 @@ from ._outcome import Outcome, parse
 BATCH = 1000
 _BETWEEN_BATCHES = 0.1  # seconds, so that a backlog does not crowd out baseline
 _MOST_KNOWN = 100 * BATCH
+_SLICE, _BETWEEN_SLICES = 50, 0.001  # outcomes that are read while baseline waits for the interpreter, and seconds
 
 
 class Leftovers:
@@ -21,26 +22,35 @@ class Leftovers:
         self._folder = folder
         self._opening = threading.Lock()  # A file can be open only once, so learning must not hide it from sending.
         self._learned: dict[str, int] = {}  # the size of each file when it was read
-        self._earliest: dict[bytes, Outcome] = {}  # of their values
+        self._earliest: dict[bytes, tuple[int, bytes]] = {}  # of their values; the collector skips plain tuples
         self.known, self.look_now = threading.Event(), threading.Event()
         self._caught_up, self._catching_up_to = threading.Event(), 0  # in an outcome's microseconds
         self._caught_up.set()
         self._next_try, self._hurried = threading.Event(), threading.Event()
         self._moved = 0.0  # when a batch last came back
+        self._read_at = 0.0  # when a slice was last read
+        self.unpaced_until = 0.0  # Files are read at once until then.
 
     def hurry(self, give_up: float, stall: float) -> None:
-        """Lifts the pace, and waits for a new try of all files, unless no batch comes back for `stall` seconds."""
+        """Lifts the pace, and waits for a new try of all files, unless nothing moves for `stall` seconds."""
         self._moved, tried = time.monotonic(), self._next_try
         self._hurried.set()
         self.look_now.set()
-        while (wait := min(give_up, self._moved + stall) - time.monotonic()) > 0 and not tried.wait(wait):
-            pass
+        while (wait := min(give_up, max(self._moved, self._read_at) + stall) - time.monotonic()) > 0:
+            if tried.wait(wait):
+                break
         self._hurried.clear()
+
+    def await_reading(self, done: threading.Event, stall: float) -> None:
+        """Gives up once nothing has been read for `stall` seconds."""
+        wait = stall
+        while wait > 0 and not done.wait(wait):
+            wait = self._read_at + stall - time.monotonic()
 
     def first_value(self, outcome: Outcome) -> Outcome:
         """Keeps an outcome from overtaking an earlier process's value for it."""
-        known = self._earliest.get(outcome.key, outcome)
-        return known if known.microseconds <= outcome.microseconds else outcome
+        known = self._earliest.get(outcome.key)
+        return Outcome(known[0], outcome.key, known[1]) if known and known[0] <= outcome.microseconds else outcome
 
     def learn(self) -> None:
         """Reads every file that is there when this process begins."""
@@ -50,7 +60,7 @@ class Leftovers:
                     self._learn_file(file)
         self.known.set()
 
-    def catch_up(self, batch: list[Outcome], timeout: float) -> None:
+    def catch_up(self, batch: list[Outcome], stall: float) -> None:
         """Reads what others had left when a batch was recorded. Nobody waits twice for a disk that hangs."""
         if not self._caught_up.is_set() or all(each.microseconds < self._catching_up_to for each in batch):
             return
@@ -64,7 +74,7 @@ class Leftovers:
                 self._caught_up.set()
 
         if start("ebb-outcomes", learn):
-            self._caught_up.wait(timeout)
+            self.await_reading(self._caught_up, stall)
         elif threading.current_thread().daemon:  # Python is ending, and will not wait for this thread.
             learn()
         else:
@@ -85,8 +95,17 @@ class Leftovers:
     def _learn_file(self, file: File) -> None:
         self._learned[file.path] = file.size()
         if room := _MOST_KNOWN - len(self._earliest):
-            for _, outcome in itertools.islice(parse(file.read()), room):
-                self._earliest[outcome.key] = self.first_value(outcome)
+            for count, (_, outcome) in enumerate(itertools.islice(parse(file.read()), room), 1):
+                first = self.first_value(outcome)
+                self._earliest[first.key] = first.microseconds, first.value
+                if count % _SLICE == 0:
+                    self._give_way()
+            self._give_way()
+
+    def _give_way(self) -> None:
+        self._read_at = time.monotonic()
+        if self._read_at > self.unpaced_until and not self._hurried.is_set():
+            time.sleep(_BETWEEN_SLICES)
 
     def send(self, send_whole: Callable[[list[Outcome]], bool]) -> bool:
         """Tries each file once, and reports whether none is left. One stays until the ledger has answered for all."""
@@ -130,11 +149,15 @@ class Leftovers:
 
 
 def _batches(saved: bytes, path: str) -> Iterator[list[tuple[slice, Outcome]]]:
-    outcomes, unread = parse(saved), saved.count(b"\n") - saved.count(b" \n")
-    while batch := list(itertools.islice(outcomes, BATCH)):
-        unread -= len(batch)
+    def lines(begin: int, end: int) -> int:
+        return saved.count(b"\n", begin, end) - saved.count(b" \n", begin, end)
+
+    outcomes, unread, at = parse(saved), 0, 0
+    while batch := list(itertools.islice(outcomes, BATCH)):  # Counting a whole file at once would hold up baseline.
+        end = batch[-1][0].stop
+        unread, at = unread + lines(at, end) - len(batch), end
         yield batch
-    if unread > 0:
+    if (unread := unread + lines(at, len(saved))) > 0:
         log(logging.ERROR, "ebb: %d outcomes in %s are damaged, and lost", unread, path)
 
 

@@ -143,6 +143,7 @@ class Sender:
         """Lifts the pace for someone who waits for the present backlog. The lock must be held."""
         if self._waiting:
             self._hurry_until = time.monotonic() + seconds
+            self._leftovers.unpaced_until = max(self._leftovers.unpaced_until, self._hurry_until)
             self._changed.notify_all()
 
     def _take_batch(self, *, backlog: bool) -> list[Outcome]:
@@ -171,7 +172,7 @@ class Sender:
 
     def _send_batches(self, give_up: float) -> None:
         if self._looking.locked():
-            self._leftovers.known.wait(_DISK_WITHIN)
+            self._leftovers.await_reading(self._leftovers.known, _DISK_WITHIN)
         backlog = False
         while self._waiting and (left := give_up - time.monotonic()) > 0:
             batch = self._take_batch(backlog=backlog)
@@ -188,7 +189,7 @@ class Sender:
                 if len(again) < len(batch):
                     self._moved = time.monotonic()
                 if not self._waiting:
-                    self._hurry_until = 0.0
+                    self._hurry_until = self._leftovers.unpaced_until = 0.0
                 if again and len(again) == len(batch):
                     self._changed.wait_for(lambda: len(self._new) >= BATCH, min(_RETRY, left))
 
