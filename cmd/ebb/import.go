@@ -17,6 +17,7 @@ type importCmd struct {
 	FromCluster string   `placeholder:"ID" help:"That cluster's id."`
 	Folder      string   `xor:"source" required:"" placeholder:"DIR" help:"The --data folder of a stopped server to import. No server starts on it afterwards."`
 	Config      string   `enum:"keep,replace," default:"" placeholder:"keep|replace" help:"What to do if this cluster has another configuration than the source (default for a folder: keep)."`
+	LedgerLost  bool     `help:"The folder is a controller's, and no ledger's folder will follow: take outcomes for its tokens now."`
 	Who         string   `help:"Who, for the log of changes (default: your login). Under TLS it is your certificate's name."`
 	clusterFlags
 	Timeout time.Duration `default:"30s" help:"How long to keep trying each step (default ${default}). Copying records takes as long as it needs."`
@@ -38,7 +39,8 @@ func (c *importCmd) Run(ctx context.Context, out *console) error {
 	}
 	defer into.Close()
 	job := succession.Import{
-		Into: into, Config: succession.Choice(c.Config), Who: changeFlags{Who: c.Who}.author().Who, Timeout: c.Timeout, Progress: rowProgress(out, "copied"),
+		Into: into, Config: succession.Choice(c.Config), LedgerLost: c.LedgerLost,
+		Who: changeFlags{Who: c.Who}.author().Who, Timeout: c.Timeout, Progress: rowProgress(out, "copied"),
 	}
 	defer out.whenSlow("importing into %v; if this is interrupted, run it again", into.ID)()
 	result, err := c.carryOut(ctx, job)
@@ -67,7 +69,12 @@ func (c *importCmd) carryOut(ctx context.Context, job succession.Import) (succes
 }
 
 func writeImport(w io.Writer, r succession.Result) {
-	fmt.Fprintf(w, "Imported %d rows, %d withdrawals and the signing keys. The source is retired.\n", r.Added, r.Withdrawals)
+	if r.KeyAwaitsLedger {
+		fmt.Fprintf(w, "Imported %d withdrawals. The source is retired.\n", r.Withdrawals)
+		fmt.Fprintln(w, "Outcomes for its tokens wait until you import its ledger's folder. If that is lost, restore any backup, and repeat this with --ledger-lost.")
+	} else {
+		fmt.Fprintf(w, "Imported %d rows, %d withdrawals and the signing keys. The source is retired.\n", r.Added, r.Withdrawals)
+	}
 	if r.Pruned > 0 {
 		fmt.Fprintf(w, "Left out %d rows from before the last prune of either ledger.\n", r.Pruned)
 	}

@@ -1,12 +1,14 @@
 package succession
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/lanternfeed/ebb/internal/control/controller"
 	"github.com/lanternfeed/ebb/internal/quorum"
@@ -49,12 +51,26 @@ func (i Import) FromFolder(ctx context.Context, dir string) (Result, error) {
 		bequest, err = controller.SalvageFolder(ctx, controllers, i.Into.ID)
 	}
 	if hasLedger {
-		done, unsaved := ledger.SalvageFolder(ctx, ledger.Config{Quorum: records}, i.Into.ID, i.Into.ledger)
+		done, unsaved := ledger.SalvageFolder(ctx, ledger.Config{Quorum: records}, i.Into.ID, i.Into.ledger, keysOf(bequest)...)
 		result.count(done)
 		err = errors.Join(err, unsaved)
+	} else if i.Into.ledger != nil && len(bequest.GetKey()) > 0 {
+		err = errors.Join(err, i.step(ctx, "importing the signing key", func(ctx context.Context) error { return i.takeLoneKey(ctx, bequest.GetKey(), &result) }))
 	}
 	if bequest != nil {
 		err = errors.Join(err, i.takeOver(ctx, func(context.Context) (*pb.Bequest, error) { return bequest, nil }, &result))
 	}
 	return result, err
+}
+
+// takeLoneKey leaves a controller's key to its ledger's folder, if that may still come. With the key but without
+// the records, the target would let a later value stand in place of an outcome's first.
+func (i Import) takeLoneKey(ctx context.Context, key []byte, result *Result) error {
+	var add [][]byte
+	if i.LedgerLost {
+		add = append(add, key)
+	}
+	held, err := i.Into.ledger.Keys(ctx, add...)
+	result.KeyAwaitsLedger = !slices.ContainsFunc(held, func(k []byte) bool { return bytes.Equal(k, key) })
+	return err
 }

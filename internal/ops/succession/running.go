@@ -11,6 +11,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/base/wait"
 	"github.com/lanternfeed/ebb/internal/control/lease"
 	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
 // shortPass is a pass over the records that is brief enough for the source to take none meanwhile.
@@ -35,7 +36,13 @@ func (i Import) FromCluster(ctx context.Context, from *Cluster) (Result, error) 
 	}
 	// Until then the source's gates may still work, unseen by a stop or a cap of the target.
 	wait.Sleep(ctx, time.Until(leasesEnd))
-	err := i.takeOver(ctx, from.admin.Bequest, &result)
+	err := i.takeOver(ctx, func(ctx context.Context) (*pb.Bequest, error) {
+		bequest, err := from.admin.Bequest(ctx)
+		if err == nil { // The source's ledger may never have learned it.
+			_, err = i.Into.ledger.Keys(ctx, keysOf(bequest)...)
+		}
+		return bequest, err
+	}, &result)
 	return result, err
 }
 

@@ -95,6 +95,8 @@ const (
 type Import struct {
 	Into   *Cluster
 	Config Choice
+	// LedgerLost says that no ledger's folder will follow that of a controller, so its tokens need not wait for one.
+	LedgerLost bool
 	// Who is logged with the changes.
 	Who string
 	// Timeout bounds each step but the copying of records.
@@ -114,10 +116,12 @@ type Result struct {
 	Config     bool `json:"config"`
 	KeptConfig bool `json:"kept_config"`
 	// NoLedger says that the source was a folder with a controller alone, and so had no estimates to bring.
-	NoLedger    bool    `json:"no_ledger"`
-	Withdrawals int     `json:"withdrawals"`
-	Stopped     bool    `json:"stopped"`
-	Limit       float64 `json:"limit"`
+	NoLedger bool `json:"no_ledger"`
+	// KeyAwaitsLedger says that the target takes no outcome for that controller's tokens yet.
+	KeyAwaitsLedger bool    `json:"key_awaits_ledger"`
+	Withdrawals     int     `json:"withdrawals"`
+	Stopped         bool    `json:"stopped"`
+	Limit           float64 `json:"limit"`
 }
 
 func (r *Result) count(done *pb.RestoreResponse) {
@@ -155,6 +159,13 @@ func (i Import) takesConfig(source, target []byte) (bool, error) {
 func hasNoUsers(target *pb.Bequest, result *Result) bool {
 	hasRun := slices.ContainsFunc(target.GetCosts(), func(c *pb.PlanCost) bool { return c.GetCpuSeconds() > 0 || c.GetEnhancedReplies() > 0 })
 	return result.Estimates || !hasRun && (result.NoLedger || len(target.GetConfig()) == 0)
+}
+
+func keysOf(source *pb.Bequest) [][]byte {
+	if len(source.GetKey()) == 0 {
+		return nil
+	}
+	return [][]byte{source.GetKey()}
 }
 
 func withdraws(source *pb.Bequest) bool {
@@ -219,15 +230,14 @@ func (i Import) inherit(ctx context.Context, source *pb.Bequest, result *Result,
 	if err != nil {
 		return err
 	}
-	if i.Into.ledger != nil && len(source.GetKey()) > 0 {
-		if _, err := i.Into.ledger.Keys(ctx, source.GetKey()); err != nil {
-			return err
-		}
-	}
 	controls := source.GetControls()
 	change := func(number uint64, req *pb.ChangeRequest) error {
 		id := fnv.New64a() // An import that is repeated must not undo what operators have done since.
 		fmt.Fprintf(id, "%x %d %v %d %g %s", source.GetKey(), number, req.GetKind(), controls.GetStop().GetUnixMs(), req.GetLimit(), req.GetConfig())
+		fmt.Fprint(id, req.GetPlan(), req.GetZone())
+		if len(req.GetConfig()) > 0 && i.Config == Replace { // This asks for just that.
+			fmt.Fprint(id, target.GetControls().GetConfigChange())
+		}
 		req.Id, req.Who = id.Sum64()|1, i.Who
 		_, err := to.Change(ctx, req)
 		return err
@@ -256,15 +266,17 @@ func (i Import) inherit(ctx context.Context, source *pb.Bequest, result *Result,
 			err = i.Into.ledger.DoubtGains(ctx)
 		}
 	}
+	learned := &pb.InheritRequest{Withdrawals: source.GetWithdrawals(), Costs: source.GetCosts(), Belongings: source.GetBelongings()}
 	if result.Withdrawals = len(source.GetWithdrawals()); err == nil {
-		err = to.Inherit(ctx, &pb.InheritRequest{Withdrawals: source.GetWithdrawals(), Costs: source.GetCosts(), Belongings: source.GetBelongings()})
+		err = to.Inherit(ctx, learned)
 	}
 	takes, refusal := i.takesConfig(source.GetConfig(), target.GetConfig())
 	if err = errors.Join(err, refusal); err == nil && takes {
 		err = change(controls.GetConfigChange(), &pb.ChangeRequest{Kind: pb.ChangeKind_CHANGE_KIND_CONFIG, Config: source.GetConfig(), Why: "imported"})
 	}
-	if err == nil && takes { // Until its services existed, the target had room for only one, and no plan or pool to cut.
-		err = to.Inherit(ctx, &pb.InheritRequest{Costs: source.GetCosts(), Belongings: source.GetBelongings()})
+	// Until then the target may have had room for only one service, no plan or pool to cut, and no guardrail to keep a plan withdrawn.
+	if err == nil && takes {
+		err = to.Inherit(ctx, learned)
 	}
 	if err == nil && len(source.GetBelongings()) > 0 {
 		err = i.Into.passesBelongings(ctx)
