@@ -13,7 +13,13 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/lanternfeed/ebb/internal/base/spelling"
+	"github.com/lanternfeed/ebb/internal/base/wait"
+	"github.com/lanternfeed/ebb/internal/control/lease"
 	"github.com/lanternfeed/ebb/internal/ops/admin"
 	"github.com/lanternfeed/ebb/internal/ops/config"
 	"github.com/lanternfeed/ebb/internal/quorum"
@@ -30,11 +36,13 @@ type Cluster struct {
 	admin  *admin.Client
 	ledger *ledgerclient.Client // nil if it has none
 	groups []quorum.Admin       // the controllers first
+	// patience is how long a node has to show its version.
+	patience time.Duration
 }
 
 // Find waits until ctx ends for the cluster that [admin.Dial] would choose.
 func Find(ctx context.Context, t transport.Config, addrs []string) (_ *Cluster, err error) {
-	c := new(Cluster)
+	c := &Cluster{patience: 2 * time.Second}
 	if c.admin, err = admin.Dial(t, addrs); err != nil {
 		return nil, err
 	}
@@ -87,6 +95,8 @@ const (
 type Import struct {
 	Into   *Cluster
 	Config Choice
+	// LedgerLost says that no ledger's folder will follow that of a controller, so its tokens need not wait for one.
+	LedgerLost bool
 	// Who is logged with the changes.
 	Who string
 	// Timeout bounds each step but the copying of records.
@@ -106,10 +116,12 @@ type Result struct {
 	Config     bool `json:"config"`
 	KeptConfig bool `json:"kept_config"`
 	// NoLedger says that the source was a folder with a controller alone, and so had no estimates to bring.
-	NoLedger    bool    `json:"no_ledger"`
-	Withdrawals int     `json:"withdrawals"`
-	Stopped     bool    `json:"stopped"`
-	Limit       float64 `json:"limit"`
+	NoLedger bool `json:"no_ledger"`
+	// KeyAwaitsLedger says that the target takes no outcome for that controller's tokens yet.
+	KeyAwaitsLedger bool    `json:"key_awaits_ledger"`
+	Withdrawals     int     `json:"withdrawals"`
+	Stopped         bool    `json:"stopped"`
+	Limit           float64 `json:"limit"`
 }
 
 func (r *Result) count(done *pb.RestoreResponse) {
@@ -149,40 +161,83 @@ func hasNoUsers(target *pb.Bequest, result *Result) bool {
 	return result.Estimates || !hasRun && (result.NoLedger || len(target.GetConfig()) == 0)
 }
 
+func keysOf(source *pb.Bequest) [][]byte {
+	if len(source.GetKey()) == 0 {
+		return nil
+	}
+	return [][]byte{source.GetKey()}
+}
+
 func withdraws(source *pb.Bequest) bool {
 	return len(source.GetWithdrawals()) > 0 || slices.ContainsFunc(source.GetBelongings(), func(b *pb.Belongings) bool { return len(b.GetWithdrawals()) > 0 })
 }
 
 var errOldLedger = errors.New("the source has withdrawn plans, which an earlier version's ledger could let return: upgrade all of this cluster's ledger nodes, and import again")
 
+var errOldController = errors.New("a controller runs an earlier version, which would drop the plans' cuts and feature weights: upgrade it, and import again")
+
+// passesBelongings fails if a controller answers as one of 0.4, which neither gives nor takes them.
+func (c *Cluster) passesBelongings(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, c.patience)
+	defer cancel()
+	var asking errgroup.Group
+	for _, addr := range c.groups[0].Addrs {
+		asking.Go(func() error {
+			conn, err := c.groups[0].Transport.GRPCClient(addr, transport.Server)
+			if err != nil {
+				return err
+			}
+			defer conn.Close()
+			if _, err := pb.NewAdminClient(conn).GetControls(ctx, new(pb.GetControlsRequest)); status.Code(err) == codes.Unimplemented {
+				return fmt.Errorf("%s: %w", addr, errOldController)
+			}
+			return nil
+		})
+	}
+	return asking.Wait()
+}
+
 // keepsWithdrawals fails if a ledger node answers as one of 0.4, which ignores DoubtGains and keeps its old gains through an upgrade.
 func (c *Cluster) keepsWithdrawals(ctx context.Context) error {
-	const patience = 2 * time.Second
 	if _, err := c.ledger.Leader(ctx); err != nil { // It names the other nodes.
 		return err
 	}
-	if ledgerclient.SomePlainOnly(c.ledger.DescribeAll(ctx, c.ledger.Addrs(), patience).GetNodes()) {
+	if ledgerclient.SomePlainOnly(c.ledger.DescribeAll(ctx, c.ledger.Addrs(), c.patience).GetNodes()) {
 		return errOldLedger
 	}
 	return nil
 }
 
+// takeOver is the last step of an import. It ends, even if it fails, only once every lease hashes users as the target now does.
+func (i Import) takeOver(ctx context.Context, bequeath func(context.Context) (*pb.Bequest, error), result *Result) error {
+	var leasesEnd time.Time
+	err := i.step(ctx, "importing the controllers' state", func(ctx context.Context) error {
+		source, err := bequeath(ctx)
+		if err != nil {
+			return err
+		}
+		return i.inherit(ctx, source, result, func() { leasesEnd = time.Now().Add(lease.Max) })
+	})
+	wait.Sleep(ctx, time.Until(leasesEnd))
+	return err
+}
+
 // inherit gives the target what the source's controllers held. Whatever holds work back goes before the configuration that starts it.
-func (i Import) inherit(ctx context.Context, source *pb.Bequest, result *Result) error {
+// It calls rekeyed if it has changed the key of a target whose clients may be issuing tokens.
+func (i Import) inherit(ctx context.Context, source *pb.Bequest, result *Result, rekeyed func()) error {
 	to := i.Into.admin
 	target, err := to.Bequest(ctx)
 	if err != nil {
 		return err
 	}
-	if i.Into.ledger != nil && len(source.GetKey()) > 0 {
-		if _, err := i.Into.ledger.Keys(ctx, source.GetKey()); err != nil {
-			return err
-		}
-	}
 	controls := source.GetControls()
 	change := func(number uint64, req *pb.ChangeRequest) error {
 		id := fnv.New64a() // An import that is repeated must not undo what operators have done since.
 		fmt.Fprintf(id, "%x %d %v %d %g %s", source.GetKey(), number, req.GetKind(), controls.GetStop().GetUnixMs(), req.GetLimit(), req.GetConfig())
+		fmt.Fprint(id, req.GetPlan(), req.GetZone())
+		if len(req.GetConfig()) > 0 && i.Config == Replace { // This asks for just that.
+			fmt.Fprint(id, target.GetControls().GetConfigChange())
+		}
 		req.Id, req.Who = id.Sum64()|1, i.Who
 		_, err := to.Change(ctx, req)
 		return err
@@ -202,22 +257,29 @@ func (i Import) inherit(ctx context.Context, source *pb.Bequest, result *Result)
 		}
 	}
 	if err == nil && hasNoUsers(target, result) { // This goes before any refusal, since the target may have users by the next try.
-		err = to.Inherit(ctx, &pb.InheritRequest{UserKey: source.GetKey()})
+		if err = to.Inherit(ctx, &pb.InheritRequest{UserKey: source.GetKey()}); len(target.GetConfig()) > 0 {
+			rekeyed()
+		}
 	}
 	if err == nil && i.Into.ledger != nil && withdraws(source) { // Its own ledger may come later, or never.
 		if err = i.Into.keepsWithdrawals(ctx); err == nil {
 			err = i.Into.ledger.DoubtGains(ctx)
 		}
 	}
+	learned := &pb.InheritRequest{Withdrawals: source.GetWithdrawals(), Costs: source.GetCosts(), Belongings: source.GetBelongings()}
 	if result.Withdrawals = len(source.GetWithdrawals()); err == nil {
-		err = to.Inherit(ctx, &pb.InheritRequest{Withdrawals: source.GetWithdrawals(), Costs: source.GetCosts(), Belongings: source.GetBelongings()})
+		err = to.Inherit(ctx, learned)
 	}
 	takes, refusal := i.takesConfig(source.GetConfig(), target.GetConfig())
 	if err = errors.Join(err, refusal); err == nil && takes {
 		err = change(controls.GetConfigChange(), &pb.ChangeRequest{Kind: pb.ChangeKind_CHANGE_KIND_CONFIG, Config: source.GetConfig(), Why: "imported"})
 	}
-	if err == nil && takes { // Until its services existed, the target had room for only one, and no plan or pool to cut.
-		err = to.Inherit(ctx, &pb.InheritRequest{Costs: source.GetCosts(), Belongings: source.GetBelongings()})
+	// Until then the target may have had room for only one service, no plan or pool to cut, and no guardrail to keep a plan withdrawn.
+	if err == nil && takes {
+		err = to.Inherit(ctx, learned)
+	}
+	if err == nil && len(source.GetBelongings()) > 0 {
+		err = i.Into.passesBelongings(ctx)
 	}
 	if err != nil {
 		return err

@@ -13,7 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
-const tableSuffix = ".sst"
+const tableSuffix, optionsPrefix = ".sst", "OPTIONS-"
 
 // guard turns the disk errors that pebble answers by ending the process into a
 // crash of the database alone. After the first, nothing more reaches the disk, so
@@ -76,6 +76,10 @@ func (g *guard) Create(name string, category vfs.DiskWriteCategory) (vfs.File, e
 		return vfs.NewMem().Create("nowhere", category)
 	}
 	return infallible{file, g}, nil
+}
+
+func (g *guard) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
+	return openChecked(g.FS, name, opts...)
 }
 
 // Rename hides its errors, as Create does. Pebble never renames a table.

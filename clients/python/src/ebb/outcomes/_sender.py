@@ -42,7 +42,7 @@ class Sender:
         self._since_batch = 0  # outcomes recorded
         self._hurry_until = 0.0
         self._moved = 0.0  # when an outcome last found none waiting, or the ledger took one
-        self._looking, self._look_now = threading.Lock(), threading.Event()
+        self._looking, self._look_now = threading.Lock(), self._leftovers.look_now
 
     def record(self, outcome: Outcome) -> None:
         try:
@@ -135,7 +135,7 @@ class Sender:
         with self._lock:
             self._hurry(timeout)
             answered = self._changed.wait_for(lambda: not self._waiting, max(timeout, 0))
-        if self._looking.locked():  # Or processes that are all brief would never send any.
+        if self._looking.locked() and not self._closed:  # Or processes that are all brief would never send any.
             self._leftovers.hurry(leftovers_due, _STALL)
         return answered
 
@@ -143,6 +143,7 @@ class Sender:
         """Lifts the pace for someone who waits for the present backlog. The lock must be held."""
         if self._waiting:
             self._hurry_until = time.monotonic() + seconds
+            self._leftovers.unpaced_until = max(self._leftovers.unpaced_until, self._hurry_until)
             self._changed.notify_all()
 
     def _take_batch(self, *, backlog: bool) -> list[Outcome]:
@@ -171,10 +172,11 @@ class Sender:
 
     def _send_batches(self, give_up: float) -> None:
         if self._looking.locked():
-            self._leftovers.known.wait(_DISK_WITHIN)
+            self._leftovers.await_reading(self._leftovers.known, _DISK_WITHIN)
         backlog = False
         while self._waiting and (left := give_up - time.monotonic()) > 0:
             batch = self._take_batch(backlog=backlog)
+            self._leftovers.catch_up(batch, _DISK_WITHIN)
             again = set(self._send(batch, min(left, ANSWER_WITHIN), self.has_session) if batch else ())
             backlog, due = len(batch) == BATCH, time.monotonic() + _RETRY
             with self._lock:
@@ -187,7 +189,7 @@ class Sender:
                 if len(again) < len(batch):
                     self._moved = time.monotonic()
                 if not self._waiting:
-                    self._hurry_until = 0.0
+                    self._hurry_until = self._leftovers.unpaced_until = 0.0
                 if again and len(again) == len(batch):
                     self._changed.wait_for(lambda: len(self._new) >= BATCH, min(_RETRY, left))
 
