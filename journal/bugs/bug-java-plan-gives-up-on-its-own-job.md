@@ -6,7 +6,7 @@
 
 **Cause:** Ebb sees a plan's steps, and not the executors that it uses.
 
-**Fix:** [Go's](bug-late-call-served-again.md): a step that begins after a return that seemed whole is logged with its stack, and the plan is no longer run for that endpoint, until the client next connects.
+**Fix:** [Go's](bug-late-call-served-again.md): a step that begins after a return that seemed whole is logged with its stack, and the plan is no longer run for that endpoint in that process.
 
 **Left:** The replies before that step, a job that is cancelled and never calls, and one whose step ends between the plan's timeout and its return. Java's library cannot be wrapped as Python's is. Refusing all steps on other threads would end the plans that wait for them, and would still serve the first reply whose job never ran.
 

@@ -27,7 +27,7 @@ A baseline that [awaits the future on a loop](bug-wrapped-future-fails-baseline.
 No rule closes the first. When Ebb must decide, nobody waits, and the plan has made the same calls as one that shares nothing. Only making every refused read would help, which ends the store's limit. So the service must still run the fill with `contextvars.Context().run`, as a Go service must [detach its context](bug-detached-fill-fails-baseline.md).
 Treating every unset future of a plan's as shared was rejected: a plan that waits for a slow batcher would read on past its end.
 
-**For what is left:** Ebb signs each error that it gives to a plan. A baseline that fails with one, or with an error that it caused, proves the sharing. The plan is then stopped until the client next connects, and the log says what to change. So only the first such read in a process fails requests, at the cost of that plan's harvest.
+**For what is left:** Ebb signs each error that it gives to a plan. A baseline that fails with one, or with an error that it caused, proves the sharing. The plan is then stopped in that process, and the log says what to change. So only the first such read in a process fails requests, at the cost of that plan's harvest.
 Making that plan's later reads without a turn was rejected, since it would then never end. So was running baseline again, which may have side effects.
 
 **Tests:** `test_flights.py` and `test_a_plan_whose_error_has_failed_a_baseline_is_not_started_again`. `test_a_read_on_a_plans_own_thread_gives_baseline_no_error_of_ebbs` is expected to fail.

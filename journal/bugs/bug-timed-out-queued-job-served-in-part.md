@@ -15,7 +15,7 @@
 **A second fix:** A wrapper hid the context, as in `submit(lambda: context.run(read))`. Ebb now looks for it in the work's arguments, closures, partials and the attributes of the object whose method runs, which takes about 10 µs in a plan and runs none of the service's code. On real processes, 1 of 5 enhanced replies had been partial before the plan was stopped. With the fix, 0 of 302 were, and it was not stopped.
 A wrong match can only cost a plan. Two were found and are exempt: the method of an asyncio task, and an executor's thread whose initializer gets the context.
 
-**Left:** Work that goes to the service's own workers by a queue, a context that is kept deeper, and a task that is never awaited, if the plan then waits only on a queue of its own. Up to its return, such a plan makes the same calls as a sound one that queues a metric, so no rule can serve one and refuse the other. Once a thread's job begins its step, the plan is stopped until the client next connects, but the replies before that are partial. `test_a_plan_that_gives_up_on_hidden_work_through_a_queue_is_unfinished` is expected to fail. [Java](bug-java-plan-gives-up-on-its-own-job.md) has the same kind.
+**Left:** Work that goes to the service's own workers by a queue, a context that is kept deeper, and a task that is never awaited, if the plan then waits only on a queue of its own. Up to its return, such a plan makes the same calls as a sound one that queues a metric, so no rule can serve one and refuse the other. Once a thread's job begins its step, the plan is stopped in that process, but the replies before that are partial. `test_a_plan_that_gives_up_on_hidden_work_through_a_queue_is_unfinished` is expected to fail. [Java](bug-java-plan-gives-up-on-its-own-job.md) has the same kind.
 
 That stop goes by the plan's name, where Java's goes by endpoint too. So a sound plan of that name loses its harvest. It was left so, since endpoints that share the faulty code would each serve partial replies, or fail a request, before they were stopped.
 

@@ -18,6 +18,7 @@ import httpx
 import pytest
 from conftest import PATIENCE
 from test_client import a_step, a_step_on_a_thread, do, run_under_asyncio, start_thread, unfinished_steps
+from test_outcomes import until
 
 import ebb
 from ebb import _carried, _wire
@@ -258,6 +259,32 @@ def test_a_plan_whose_hidden_work_has_begun_a_step_after_its_return_is_not_start
     with contextlib.suppress(ebb.PlanEnded):
         queued.pop()()
     assert "heavy is stopped" in unfinished_steps(agent, client, meanwhile, plan)[1] and not queued
+
+
+def test_a_plan_stays_stopped_when_the_client_connects_again(agent, client, meanwhile):
+    earlier = client._session
+    ebb._ration.of("heavy", earlier.rations).stop("it is faulty")
+    agent.conn.shutdown(socket.SHUT_RDWR)
+    agent.accept()
+    until(lambda: client._session is not earlier)
+    agent.result(0, "", patience=PATIENCE)
+    until(lambda: client._session.patience)
+    assert "heavy is stopped" in unfinished_steps(agent, client, meanwhile, str)[1]
+
+
+def test_a_plan_stays_stopped_on_a_clients_next_loop(agent, meanwhile):
+    client = ebb.aio.Client(agent.address)
+
+    async def ration():
+        accepted = meanwhile(agent.accept)
+        assert await client.wait_for_agent(PATIENCE)
+        accepted.result()
+        return ebb._ration.of("heavy", client._keeper()._session.rations)
+
+    asyncio.run(ration()).stop("it is faulty")
+    with pytest.raises(ebb.PlanError, match="heavy is stopped"):
+        asyncio.run(ration()).admit()
+    assert asyncio.run(client.close())
 
 
 def test_a_plan_may_poll_a_job_and_leave_one_that_lacks_its_context(agent, client, meanwhile, busy_pool):

@@ -39,7 +39,7 @@ class Session:
     A signal's handler that raises may cut a read or a write at any point. The session then ends, and is made anew.
     """
 
-    def __init__(self, sock: socket.socket) -> None:
+    def __init__(self, sock: socket.socket, rations: dict[str, Ration]) -> None:
         sock.setblocking(False)
         sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self.sock, self.fd = sock, sock.fileno()
@@ -47,7 +47,7 @@ class Session:
         self.next_id = _ids.__next__
         self.listeners: dict[int, Listener] = {}
         self.patience: dict[str, float] = {}  # by endpoint
-        self.rations: dict[str, Ration] = {}  # by plan
+        self.rations = rations  # by plan; they are the client's, and outlast the connection
         self.spent: dict[int, int] = {}  # the CPU time that is yet to be reported, by plan
         self.unsent: deque[bytes | memoryview] = deque()
         self.on_full: Callable[[], object] = lambda: None

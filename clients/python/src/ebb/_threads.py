@@ -18,6 +18,7 @@ from . import _cpu, _greenlets, _tasks, _wire, _workers
 from ._channel import Channel, Method
 from ._plan import Exchange, Metadata, Part, Scope, current, scope_for
 from ._race import Race
+from ._ration import Ration
 from ._read import Read, for_baseline
 from ._session import LINGER, REDIAL, SILENCE, Outage, Session, disown_inherited
 from ._types import PlanError, Request, Result
@@ -101,6 +102,7 @@ class _Keeper:
 
     def __init__(self, address: _wire.Address, outcomes: AgentOutcomes) -> None:
         self._address, self._outcomes = address, outcomes
+        self._rations: dict[str, Ration] = {}
         self.session: Session | None = None
         self.connected = threading.Event()
         self._running, self._closed = threading.Lock(), False
@@ -150,7 +152,7 @@ class _Keeper:
         try:
             sock.sendall(_wire.GREETING)
             _wire.check_welcome(sock.recv(4096))
-            return Session(sock)
+            return Session(sock, self._rations)
         except BaseException:
             sock.close()
             raise

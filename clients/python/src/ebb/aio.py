@@ -13,15 +13,18 @@ from . import _cpu, _tasks, _wire
 from ._channel import Channel, Method
 from ._plan import Metadata, Part, Run, Scope, current, scope_for
 from ._race import Race
+from ._ration import Ration
 from ._read import Read, for_baseline
 from ._session import LINGER, REDIAL, SILENCE, Outage, Session
 from ._types import PlanEnded, Request, Result
 from .outcomes import AgentOutcomes
+from .outcomes._guest import PerProcess
 
 __all__ = ["Client", "fan_out", "http", "pause", "read", "split", "stage"]
 
 T = TypeVar("T")
 P = ParamSpec("P")
+_Rations = PerProcess[dict[str, Ration]]
 
 
 class Client:
@@ -34,13 +37,14 @@ class Client:
         self._address = _wire.Address(agent)
         self._outcomes = AgentOutcomes("http://" + self._address.text)
         self._keepers: dict[asyncio.AbstractEventLoop, _Keeper] = {}
+        self._rations: _Rations = PerProcess(dict)
         self._closed = False
 
     def _keeper(self) -> "_Keeper":
         loop = asyncio.get_running_loop()
         keeper = self._keepers.get(loop)
         if keeper is None:
-            keeper = self._keepers[loop] = _Keeper(loop, self._address, self._outcomes)
+            keeper = self._keepers[loop] = _Keeper(loop, self._address, self._outcomes, self._rations)
             keeper.task.add_done_callback(lambda _: self._keepers.pop(loop))
         return keeper
 
@@ -99,8 +103,10 @@ class Client:
 class _Keeper:
     """Keeps one event loop connected to the agent."""
 
-    def __init__(self, loop: asyncio.AbstractEventLoop, address: _wire.Address, outcomes: AgentOutcomes) -> None:
-        self._loop, self._address, self._outcomes = loop, address, outcomes
+    def __init__(
+        self, loop: asyncio.AbstractEventLoop, address: _wire.Address, outcomes: AgentOutcomes, rations: _Rations
+    ) -> None:
+        self._loop, self._address, self._outcomes, self._rations = loop, address, outcomes, rations
         self._session: Session | None = None
         self._flushing = False
         self.connected = asyncio.Event()
@@ -146,7 +152,7 @@ class _Keeper:
             await self._loop.sock_connect(sock, (self._address.host, self._address.port))
             await self._loop.sock_sendall(sock, _wire.GREETING)
             _wire.check_welcome(await self._loop.sock_recv(sock, 4096))
-            return Session(sock)
+            return Session(sock, self._rations.get())
         except BaseException:
             sock.close()
             raise

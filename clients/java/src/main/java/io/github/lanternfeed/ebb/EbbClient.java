@@ -8,12 +8,14 @@ import java.nio.ByteOrder;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -25,6 +27,7 @@ public final class EbbClient implements AutoCloseable {
 
   private final Agent agent;
   private final Outcomes outcomes;
+  private final Map<List<String>, Stragglers> stragglers = new ConcurrentHashMap<>();
   /** It is complete while there is a session. */
   private volatile CompletableFuture<Session> connected = new CompletableFuture<>();
   private volatile Session latest;
@@ -39,7 +42,7 @@ public final class EbbClient implements AutoCloseable {
   public EbbClient(String address) {
     agent = new Agent(address.strip());
     outcomes = new Outcomes(agent, SpoolFolder.fromEnvironment());
-    latest = new Session(agent);
+    latest = new Session(agent, stragglers);
     Background.thread("ebb-agent", this::keepConnected).start();
   }
 
@@ -133,7 +136,7 @@ public final class EbbClient implements AutoCloseable {
         told = true;
       }
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(REDIAL_MILLIS));
-      latest = new Session(agent);
+      latest = new Session(agent, stragglers);
     }
   }
 }

@@ -40,14 +40,16 @@ final class Session {
   private final AtomicLong lastId = new AtomicLong();
   private final Map<Long, Listener> listeners = new ConcurrentHashMap<>();
   private final Map<String, Long> patience = new ConcurrentHashMap<>();
-  private final Map<List<String>, Stragglers> stragglers = new ConcurrentHashMap<>();
+  private final Map<List<String>, Stragglers> stragglers;
   private final BlockingQueue<Frame> unsent = new LinkedBlockingQueue<>();
   private final Thread writer = Background.thread("ebb-writer", this::write);
   private final AtomicLong unansweredSince = new AtomicLong();
   private volatile boolean alive = true;
 
-  Session(Agent agent) {
+  /** The stragglers are the client's, and outlast the connection. */
+  Session(Agent agent, Map<List<String>, Stragglers> stragglers) {
     this.agent = agent;
+    this.stragglers = stragglers;
   }
 
   Agent agent() {

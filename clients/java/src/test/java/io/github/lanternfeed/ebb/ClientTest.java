@@ -264,6 +264,10 @@ final class ClientTest {
     isWholeThoughItLeavesAJob(jobs);
     jobs.take().call("model", "m", EMPTY);
     check(isWholeThoughItLeavesAJob(jobs), false);
+    socket.close();
+    accept();
+    check(client.awaitAgent(PATIENCE), true);
+    check(isWholeThoughItLeavesAJob(jobs), false);
   }
 
   /** Is expected to fail: see journal/bugs/bug-java-plan-gives-up-on-its-own-job.md. */
