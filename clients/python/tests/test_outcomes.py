@@ -437,6 +437,48 @@ def test_a_batch_waits_for_first_values_as_long_as_they_are_being_read():
     assert len(waits) == 3
 
 
+@pytest.mark.parametrize("new", [False, True])
+def test_a_child_that_is_forked_as_a_file_is_opened_does_not_keep_it_locked(spool, new):
+    code = f"""if True:
+        import os, sys, threading
+        from ebb.outcomes import _folder, _guest
+        _guest._FORK_WAITS = {PATIENCE}
+        opened, forking, forked, real_open = threading.Event(), threading.Event(), threading.Event(), os.open
+        os.open = lambda *args: (real_open(*args), opened.set(), forking.wait())[0]
+        os.register_at_fork(before=forking.set)
+
+        def hold():
+            file = _folder.File(sys.argv[1], new={new})
+            forked.wait()
+            assert {new} or file.claim()
+
+        (thread := threading.Thread(target=hold)).start()
+        opened.wait()
+        if os.fork():
+            forked.set()
+            thread.join()
+        else:
+            print(flush=True)
+            sys.stdin.read()
+        os._exit(0)
+    """
+    path = spool / "1-f.outcomes"
+    if not new:
+        save(path, ["t"])
+    with subprocess.Popen([sys.executable, "-c", code, path], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as parent:
+        assert parent.stdout.readline() and parent.wait(PATIENCE) == 0
+        with contextlib.closing(_folder.File(str(path))) as file:
+            assert file.claim()
+
+
+def test_a_file_that_is_closed_is_unlocked_whoever_else_has_its_descriptor(spool):
+    file = _folder.File(path := str(spool / "1-f.outcomes"), new=True)
+    with open(os.dup(file._fd), "wb"):
+        file.close()
+        with contextlib.closing(_folder.File(path)) as again:
+            assert again.claim()
+
+
 def test_the_spool_files_of_0_4_are_sent_whole(ledger, spool):
     shutil.copytree(Path(__file__).parents[2] / "testdata/spool-0.4", spool, dirs_exist_ok=True)
     recorder = Outcomes(ledger.url)

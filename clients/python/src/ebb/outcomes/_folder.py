@@ -12,7 +12,7 @@ import time
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from ._guest import PerProcess
+from ._guest import ForkGuard, PerProcess
 
 
 class _Range(NamedTuple):
@@ -41,11 +41,13 @@ else:
 
     _F_OFD_SETLK = 37  # Some builds of Python lack its name.
 
+    def _set_lock(fd: int, kind: int, part: _Range) -> None:
+        fcntl.fcntl(fd, _F_OFD_SETLK, struct.pack("hhqqi4x", kind, os.SEEK_SET, part.start, part.length, 0))
+
     def _lock(fd: int, part: _Range) -> None:
         """Both kinds exclude Java's. Linux's also excludes this process's other interpreters, as under uWSGI."""
         if sys.platform == "linux":
-            kind = fcntl.F_RDLCK if part.shared else fcntl.F_WRLCK
-            fcntl.fcntl(fd, _F_OFD_SETLK, struct.pack("hhqqi4x", kind, os.SEEK_SET, part.start, part.length, 0))
+            _set_lock(fd, fcntl.F_RDLCK if part.shared else fcntl.F_WRLCK, part)
         else:
             fcntl.lockf(fd, fcntl.LOCK_NB | (fcntl.LOCK_SH if part.shared else fcntl.LOCK_EX), part.length, part.start)
 
@@ -54,25 +56,34 @@ else:
 _SPOOL_FILE = re.compile(r"\d+-[0-9a-f]+\.outcomes|[0-9a-f]{16}-\w{8}\.json|\w+_\d+-\d+\.jsonl")
 # Off Linux, closing any descriptor of a file ends the process's lock on it, so none is opened twice.
 _open: PerProcess[dict[str, "File"]] = PerProcess(dict)
+_opening = ForkGuard()
 
 
 class File:
     """An open spool file. It raises BlockingIOError if this process has it open already."""
 
     def __init__(self, path: str, *, new: bool = False) -> None:
-        self.path, self._fd = path, -1
+        self.path, self._fd, self._opener = path, -1, os.getpid()
         if _open.get().setdefault(os.path.basename(path), self) is not self:
             raise BlockingIOError
         try:
             if new:  # It gets its name once it is locked.
-                self._fd = os.open(path + ".part", os.O_WRONLY | os.O_CREAT | os.O_EXCL | _PLAINLY, 0o600)
+                self._open_as(path + ".part", os.O_WRONLY | os.O_CREAT | os.O_EXCL)
                 _lock(self._fd, _TO_WRITE)
                 os.rename(path + ".part", path)
             else:
-                self._fd = os.open(path, os.O_RDWR | _PLAINLY)
+                self._open_as(path, os.O_RDWR)
         except BaseException:
             self.close()
             raise
+
+    def _open_as(self, path: str, flags: int) -> None:
+        """A child shares the locks of a descriptor that it has inherited, so it must be able to find that."""
+
+        def open_and_note() -> None:
+            self._fd = os.open(path, flags | _PLAINLY, 0o600)
+
+        _opening.run(open_and_note)
 
     def claim(self) -> bool:
         """Reports whether the file is left over, and if so keeps other processes from sending it."""
@@ -112,6 +123,9 @@ class File:
             os.unlink(self.path)
 
     def close(self) -> None:
+        if sys.platform == "linux" and self._fd >= 0 and self._opener == os.getpid():
+            with contextlib.suppress(OSError):  # A fork that ran no hooks may have kept the descriptor.
+                _set_lock(self._fd, fcntl.F_UNLCK, _TO_WRITE)
         fd, self._fd = self._fd, -1
         if fd >= 0:
             with contextlib.suppress(OSError):

@@ -55,27 +55,37 @@ def will_fork_unsafely() -> bool:
     return uwsgi.masterpid() in (0, os.getpid())  # A mule or a spooler is no worker either.
 
 
-_logger = logging.getLogger("ebb")
-_logging = PerProcess(threading.RLock)
+_FORK_WAITS, _THREAD_WAITS = 1.0, 0.1  # seconds, since a log or a disk that hangs must hold up neither for long
+
+
+class ForkGuard:
+    """Has forks wait for code that must not be cut in two."""
+
+    def __init__(self) -> None:
+        locks = self._locks = PerProcess(threading.RLock)
+        if hasattr(os, "register_at_fork"):
+            os.register_at_fork(
+                before=lambda: locks.get().acquire(timeout=_FORK_WAITS), after_in_parent=lambda: let_go(locks.get())
+            )
+
+    def run(self, code: Callable[[], object]) -> None:
+        lock = self._locks.get()
+        try:
+            lock.acquire(timeout=_THREAD_WAITS)
+            code()
+        finally:
+            let_go(lock)
+
+
+_logger, _logging = logging.getLogger("ebb"), ForkGuard()
 
 
 def log(level: int, message: str, *values: object) -> None:
     """Logs while no fork can happen, since that would leave the log's stream locked for ever in the child."""
-    lock = _logging.get()
-    try:
-        lock.acquire(timeout=0.1)  # A log that hangs must not hold up a fork, or another thread, for long.
-        _logger.log(level, message, *values, stacklevel=2)
-    finally:
-        let_go(lock)
+    _logging.run(lambda: _logger.log(level, message, *values, stacklevel=4))
 
 
 def let_go(lock: threading.RLock) -> None:
     """Releases a lock if this thread has it. Since Python 3.14, a handler that raises can leave `with lock` held."""
     with contextlib.suppress(RuntimeError):
         lock.release()
-
-
-if hasattr(os, "register_at_fork"):
-    os.register_at_fork(
-        before=lambda: _logging.get().acquire(timeout=1), after_in_parent=lambda: let_go(_logging.get())
-    )
