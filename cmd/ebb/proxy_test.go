@@ -202,9 +202,18 @@ func TestALongOutageLeavesNoHungReplicaReady(t *testing.T) {
 		eventually(t, "a prompt start", func() bool {
 			backend := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { <-t.Context().Done() }))
 			t.Cleanup(backend.Close)
-			began := time.Now()
+			began, web := time.Now(), freeAddr()
 			proxy := spawnEbb(t, append([]string{"proxy", "--json", "--pool", "model", "--backend", backend.URL, "--slots", "2", "--warmup", "/warm",
-				"--timeout", "300ms", "--relay", pilot.Relay, "--http", freeAddr()}, more...)...)
+				"--timeout", "300ms", "--relay", pilot.Relay, "--http", web}, more...)...)
+			eventually(t, "its port", func() bool { // Those 3 s begin only once that is open.
+				asked := time.Now()
+				conn, err := net.Dial("tcp", web)
+				if err != nil {
+					began = asked
+					return false
+				}
+				return conn.Close() == nil
+			})
 			proxy.firstJSON(&addrs)
 			eventually(t, "a warm-up to hang", func() bool { return strings.Contains(proxy.stderr.String(), "had no answer") })
 			if time.Since(began) < 3*time.Second {
