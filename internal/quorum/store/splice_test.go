@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lanternfeed/ebb/internal/base/knownbug"
 	"github.com/lanternfeed/ebb/internal/quorum/raftlog"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -126,12 +127,7 @@ func TestAViewOfADamagedDatabaseGoesOnPastTheDamage(t *testing.T) {
 // A read opens the next table of every level, however far ahead its keys are.
 func TestDamageInALaterTableHidesNoEarlierKeyFromASplice(t *testing.T) {
 	own := Config{FS: vfs.NewMem(), Dir: "own", Load: func(pebble.Reader) error { return nil }, Failed: func(error) {}, Logger: slog.New(slog.DiscardHandler)}
-	own.Tune = func(o *pebble.Options) {
-		o.DisableAutomaticCompactions = true
-		o.Experimental.SpanPolicyFunc = func(start []byte) (pebble.SpanPolicy, []byte, error) {
-			return pebble.SpanPolicy{}, []byte{start[0] + 1}, nil
-		}
-	}
+	own.Tune = tableForEachByte
 	other := own
 	other.Dir = "other"
 	for damaged, cfg := range map[string]Config{"b": own, "j2": other} {
@@ -145,11 +141,7 @@ func TestDamageInALaterTableHidesNoEarlierKeyFromASplice(t *testing.T) {
 			}))
 			must(0, s.Flush(t.Context()))
 		}
-		db := s.live.Load()
-		tables := slices.Concat(must(db.DB.SSTables())...)
-		must(0, s.Close())
-		table := tables[slices.IndexFunc(tables, func(table pebble.SSTableInfo) bool { return string(table.Smallest.UserKey) == damaged })]
-		path := cfg.FS.PathJoin(db.dir, table.BackingSSTNum.String()+".sst")
+		path := closeAtTable(s, damaged)
 		data := must(raftlog.ReadFile(cfg.FS, path))
 		data[0] ^= 1
 		must(0, raftlog.WriteFile(cfg.FS, path, data))
@@ -180,12 +172,7 @@ func TestATableThatIsShortOrMissingHidesOnlyItsOwnKeys(t *testing.T) {
 		},
 	} {
 		own := Config{FS: vfs.NewMem(), Dir: "own", Load: func(pebble.Reader) error { return nil }, Failed: func(error) {}, Logger: slog.New(slog.DiscardHandler)}
-		own.Tune = func(o *pebble.Options) {
-			o.DisableAutomaticCompactions = true
-			o.Experimental.SpanPolicyFunc = func(start []byte) (pebble.SpanPolicy, []byte, error) {
-				return pebble.SpanPolicy{}, []byte{start[0] + 1}, nil
-			}
-		}
+		own.Tune = tableForEachByte
 		other := own
 		other.Dir = "other"
 		for damaged, cfg := range map[string]Config{"j2": own, "b": other} {
@@ -202,11 +189,7 @@ func TestATableThatIsShortOrMissingHidesOnlyItsOwnKeys(t *testing.T) {
 				}))
 				must(0, s.Flush(t.Context()))
 			}
-			db := s.live.Load()
-			tables := slices.Concat(must(db.DB.SSTables())...)
-			must(0, s.Close())
-			table := tables[slices.IndexFunc(tables, func(table pebble.SSTableInfo) bool { return string(table.Smallest.UserKey) == damaged })]
-			must(0, damage(cfg.FS, cfg.FS.PathJoin(db.dir, table.BackingSSTNum.String()+".sst")))
+			must(0, damage(cfg.FS, closeAtTable(s, damaged)))
 		}
 		read := func(db pebble.Reader) (got string) {
 			for _, key := range []string{"b", "j1", "j2", "j3"} {
@@ -236,4 +219,40 @@ func TestATableThatIsShortOrMissingHidesOnlyItsOwnKeys(t *testing.T) {
 		}
 		must(0, s.Close())
 	}
+}
+
+// This test is expected to fail: journal/bugs/bug-damaged-position-stops-splice.md.
+func TestADatabaseWhosePositionIsDamagedCanBeSpliced(t *testing.T) {
+	own := Config{FS: vfs.NewMem(), Dir: "own", Load: func(pebble.Reader) error { return nil }, Failed: func(error) {}, Logger: slog.New(slog.DiscardHandler)}
+	own.Tune = tableForEachByte
+	other := own
+	other.Dir = "other"
+	for damaged, cfg := range map[string]Config{string(appliedKey): own, "m": other} {
+		s := must(Open(cfg))
+		must(0, s.Apply(1, func(_ pebble.Reader, batch *pebble.Batch) (*pb.QuorumApplied, error) {
+			return &pb.QuorumApplied{Index: 1, Term: 1}, batch.Set([]byte("m"), nil, nil)
+		}))
+		must(0, s.Flush(t.Context()))
+		path := closeAtTable(s, damaged)
+		data := must(raftlog.ReadFile(cfg.FS, path))
+		data[0] ^= 1
+		must(0, raftlog.WriteFile(cfg.FS, path, data))
+	}
+	knownbug.Shows(t, own.Splice(t.Context(), "other/"+fmt.Sprintf(liveName, 0), "spliced", nil) != nil, "nothing else says at which entry the database ends")
+}
+
+func tableForEachByte(o *pebble.Options) {
+	o.DisableAutomaticCompactions = true
+	o.Experimental.SpanPolicyFunc = func(start []byte) (pebble.SpanPolicy, []byte, error) {
+		return pebble.SpanPolicy{}, []byte{start[0] + 1}, nil
+	}
+}
+
+// closeAtTable closes s, and returns the path of its table that begins with a key.
+func closeAtTable(s *Store, key string) string {
+	db := s.live.Load()
+	tables := slices.Concat(must(db.DB.SSTables())...)
+	must(0, s.Close())
+	table := tables[slices.IndexFunc(tables, func(table pebble.SSTableInfo) bool { return string(table.Smallest.UserKey) == key })]
+	return s.cfg.FS.PathJoin(db.dir, table.BackingSSTNum.String()+".sst")
 }
