@@ -11,6 +11,7 @@ import subprocess
 import sys
 import threading
 import time
+import types
 from pathlib import Path
 
 import pytest
@@ -223,6 +224,30 @@ def test_a_running_process_sends_the_first_value_in_files_that_others_leave(spoo
     assert sent == [b"1", b"1"]
 
 
+@pytest.mark.parametrize(("other", "want"), [("sends", b"1"), ("reads", b"1"), ("writes", b"2")])
+def test_the_first_value_is_read_from_any_file_that_has_no_writer(spool, other, want):
+    code = """if True:
+        import sys
+        from ebb.outcomes._folder import File
+        path, does = sys.argv[1:]
+        file = File(path, new=True)
+        file.append(b'1 {"token":"t","outcome":1}\\n')
+        if does != "writes":
+            file.close()
+            assert File(path).claim() if does == "sends" else File(path).is_left_over()
+        print(flush=True)
+        sys.stdin.read()
+    """
+    leftovers, sent = _leftovers.Leftovers(_folder.Folder()), []
+    leftovers.learn()
+    command = [sys.executable, "-c", code, spool / "1-d.outcomes", other]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        assert process.stdout.readline()
+        (spool / "2-d.outcomes").write_bytes(b'2 {"token":"t","outcome":2}\n')
+        assert leftovers.send(lambda batch: not sent.extend(leftovers.first_value(each).value for each in batch))
+    assert sent == [want] * (2 if other == "reads" else 1)
+
+
 def test_background_threads_import_nothing_so_a_fork_finds_no_module_locked(ledger):
     code = """if True:
         import ebb, sys, threading
@@ -346,6 +371,70 @@ def test_a_later_value_does_not_overtake_an_earlier_processes(agent, ledger, mon
     recorder = Outcomes(ledger.url)
     recorder.record("old", 2)
     assert recorder.close() and {outcome["outcome"] for outcome in ledger.all} == {1}
+
+
+@pytest.fixture
+def idle_recorder(ledger, spool, monkeypatch):
+    """It has looked at the folder, and will not do so again by itself."""
+    for name in "_LOOK_EVERY", "_STALL", "_BACKLOG_AT_EXIT", "_DISK_WITHIN":
+        monkeypatch.setattr(_sender, name, 10 * PATIENCE)
+    save(spool / "1-e.outcomes", ["at the start"])
+    recorder = Outcomes(ledger.url)
+    await_empty(spool)
+    ledger.all.clear()
+    return recorder
+
+
+def test_close_sends_what_others_have_left_since_the_last_look(ledger, spool, idle_recorder):
+    save(spool / "2-e.outcomes", ["since"])
+    assert idle_recorder.close() and ledger.all == [{"token": "since", "outcome": 1}] and not any(spool.iterdir())
+
+
+def test_a_later_value_does_not_overtake_one_that_was_left_since_the_last_look(ledger, spool, idle_recorder):
+    save(spool / "2-e.outcomes", ["t"])
+    idle_recorder.record("t", 2)
+    until(lambda: idle_recorder.acknowledged == 2)
+    assert idle_recorder.close() and ledger.all == [{"token": "t", "outcome": 1}] * 2
+
+
+def test_a_folder_that_hangs_holds_up_only_one_batch(ledger, idle_recorder, monkeypatch):
+    mended, listings = threading.Event(), []
+    monkeypatch.setattr(_folder.Folder, "files", lambda folder: (listings.append(folder), mended.wait(), [])[2])
+    monkeypatch.setattr(_sender, "_DISK_WITHIN", 0.01)
+    try:
+        for sent in 2, 3, 4:
+            idle_recorder.record(str(sent), 1)
+            until(lambda sent=sent: idle_recorder.acknowledged == sent)
+        assert listings.count(idle_recorder._sender.get()._leftovers._folder) <= 1
+    finally:
+        mended.set()
+    assert idle_recorder.close()
+
+
+def test_reading_a_left_file_keeps_the_interpreter_from_baseline_only_briefly(spool, monkeypatch):
+    leftovers, known, sleep = _leftovers.Leftovers(_folder.Folder()), [0], time.sleep
+
+    def pause(seconds):
+        if threading.current_thread() is not threading.main_thread():
+            return sleep(seconds)
+        known.append(len(leftovers._earliest))
+
+    save(spool / "1-f.outcomes", range(2000))
+    monkeypatch.setattr(time, "sleep", pause)
+    leftovers.learn()
+    assert known[-1] == 2000 and max(after - before for before, after in itertools.pairwise(known)) <= 50
+
+
+def test_a_batch_waits_for_first_values_as_long_as_they_are_being_read():
+    leftovers, waits = _leftovers.Leftovers(_folder.Folder()), []
+
+    def wait(seconds):
+        waits.append(seconds)
+        leftovers._give_way()
+        return len(waits) == 3
+
+    leftovers.await_reading(types.SimpleNamespace(wait=wait), PATIENCE)
+    assert len(waits) == 3
 
 
 def test_the_spool_files_of_0_4_are_sent_whole(ledger, spool):

@@ -2,13 +2,9 @@ package ledger
 
 import (
 	"context"
-	"crypto/sha256"
 
-	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
+	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
 )
-
-// noEstimators is the checksum of a backup that holds nothing. Its restore only doubts the gains.
-var noEstimators = sha256.Sum256(nil)
 
 // doubtIfDue comes before any estimate. A node that ran version 0.4 may have passed over an import's doubt.
 // And a group that was rebuilt from an old disk has lost the records for which controllers withdrew a plan since.
@@ -18,7 +14,7 @@ func (s service) doubtIfDue(ctx context.Context) error {
 	if !s.machine.mayLackDoubt() && (s.doubted.Load() == history || !s.group.Forked()) {
 		return nil
 	}
-	_, err := s.restoreEnd(ctx, &ebbv1.ScanEnd{EstimatorsSha256: noEstimators[:]})
+	_, err := s.restoreEnd(ctx, ledgerclient.EmptyBackup())
 	if err == nil {
 		s.doubted.Store(history)
 	}

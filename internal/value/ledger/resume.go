@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/lanternfeed/ebb/internal/value/ledger/block"
+	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -18,10 +19,10 @@ const youngFor = 24 * time.Hour
 
 // yieldsTo reports whether the ledger is live but young, and has the id of the one that made a backup. Once it has adopted one,
 // it yields only to others from before then that have learned for no less long, which its own early backups have not.
-// It fails if it cannot tell, as when the upload is not the backup's.
+// It fails if the upload is not that backup's, since such a ledger would otherwise decline it with no second try.
 func (s service) yieldsTo(ctx context.Context, end *ebbv1.ScanEnd) (bool, error) {
 	m, now := s.machine.meta.Load(), s.surelyNow()
-	if end.GetMadeBy() != s.Info().FoundedAs || m.Stamp == 0 {
+	if end.GetMadeBy() != s.Info().FoundedAs || m.Stamp == 0 || bytes.Equal(end.GetEstimatorsSha256(), ledgerclient.EmptyBackup().EstimatorsSha256) {
 		return false, nil
 	}
 	if err := s.group.CatchUp(ctx); err != nil {
@@ -42,8 +43,6 @@ func (s service) yieldsTo(ctx context.Context, end *ebbv1.ScanEnd) (bool, error)
 		return false, s.unavailable(err)
 	case end.GetNewest() > at || now-at > int64(youngFor.Seconds()):
 		return false, nil
-	case bytes.Equal(end.GetEstimatorsSha256(), noEstimators[:]):
-		return false, nil // A doubt brings none, and must not wait for an upload that was abandoned.
 	case !bytes.Equal(sum[:], end.GetEstimatorsSha256()):
 		return false, errCrossed
 	}

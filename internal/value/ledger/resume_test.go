@@ -83,25 +83,26 @@ func TestALedgerMadeAnewKnowsABackupOf04ByItsAddress(t *testing.T) {
 	}
 }
 
-func TestALedgerMadeAnewAsksAgainForEstimatesThatWereClearedOnTheirWay(t *testing.T) {
+func TestAYoungLedgerAsksAgainForABackupsEstimatesThatADoubtHasCleared(t *testing.T) {
 	t.Parallel()
-	lost, anew, source := newCluster(t, 1), newCluster(t, 1), newSource(1)
+	lost, anew, source, ctx := newCluster(t, 1), newCluster(t, 1), newSource(1), patient(t)
 	lost.send(source.entries(20, time.Now().Add(-time.Hour))) // It leads once this returns.
 	for minute := range 30 {
-		must(lost.hosts[0].node.group.Propose(patient(t), new(block.Block).AppendTo(commandAppend.with(uint64(time.Duration(1+minute)*time.Minute), nil))))
+		must(lost.hosts[0].node.group.Propose(ctx, new(block.Block).AppendTo(commandAppend.with(uint64(time.Duration(1+minute)*time.Minute), nil))))
 	}
 	lost.send(source.entries(200, time.Now().Add(-time.Hour)))
 	anew.send(source.entries(2, time.Now()))
 	s, saved := service{Node: anew.hosts[0].node}, must(lost.hosts[0].node.machine.savedEstimators())
 	sum := sha256.Sum256(saved)
-	end := &ebbv1.ScanEnd{EstimatorsSha256: sum[:], Newest: time.Now().Add(-time.Hour).Unix(), MadeBy: s.Info().FoundedAs}
-	must(s.propose(patient(t), commandUpload.with(0, saved)))
-	must(0, anew.client.DoubtGains(patient(t)))
-	if done, err := s.restoreEnd(patient(t), end); status.Code(err) != codes.Aborted {
-		t.Fatalf("the restore ended with %v, %v", done, err)
+	end := &ebbv1.ScanEnd{EstimatorsSha256: sum[:], MadeBy: s.Info().FoundedAs}
+
+	must(s.propose(ctx, commandUpload.with(0, saved)))
+	must(0, anew.client.DoubtGains(ctx))
+	if done, err := s.restoreEnd(ctx, end); status.Code(err) != codes.Aborted {
+		t.Fatalf("the restore ended with %v and %v", done, err)
 	}
-	must(s.propose(patient(t), commandUpload.with(0, saved)))
-	if !must(s.restoreEnd(patient(t), end)).EstimatesRestored {
-		t.Error("it declined them the second time")
+	must(s.propose(ctx, commandUpload.with(0, saved)))
+	if !must(s.restoreEnd(ctx, end)).EstimatesRestored {
+		t.Error("it declined them when they came again")
 	}
 }

@@ -259,7 +259,7 @@ func (s service) Restore(ctx context.Context, part *ebbv1.ScanPart) (*ebbv1.Rest
 	}
 }
 
-// errCrossed has the caller send its estimates again.
+// errCrossed has a restore send its estimates again.
 var errCrossed = status.Error(codes.Aborted, "another restore is sending its estimates")
 
 func (s service) restoreEnd(ctx context.Context, end *ebbv1.ScanEnd) (*ebbv1.RestoreResponse, error) {

@@ -8,72 +8,122 @@ import time
 from collections.abc import Callable, Iterator
 
 from ._folder import File, Folder
-from ._guest import log
+from ._guest import log, start
 from ._outcome import Outcome, parse
 
 BATCH = 1000
 _BETWEEN_BATCHES = 0.1  # seconds, so that a backlog does not crowd out baseline
 _MOST_KNOWN = 100 * BATCH
+_SLICE, _BETWEEN_SLICES = 50, 0.001  # outcomes that are read while baseline waits for the interpreter, and seconds
 
 
 class Leftovers:
     def __init__(self, folder: Folder) -> None:
         self._folder = folder
+        self._opening = threading.Lock()  # A file can be open only once, so learning must not hide it from sending.
         self._learned: dict[str, int] = {}  # the size of each file when it was read
-        self._earliest: dict[bytes, Outcome] = {}  # of their values
-        self.known = threading.Event()
-        self._tried, self._hurried = threading.Event(), threading.Event()
+        self._earliest: dict[bytes, tuple[int, bytes]] = {}  # of their values; the collector skips plain tuples
+        self.known, self.look_now = threading.Event(), threading.Event()
+        self._caught_up, self._catching_up_to = threading.Event(), 0  # in an outcome's microseconds
+        self._caught_up.set()
+        self._next_try, self._hurried = threading.Event(), threading.Event()
         self._moved = 0.0  # when a batch last came back
+        self._read_at = 0.0  # when a slice was last read
+        self.unpaced_until = 0.0  # Files are read at once until then.
 
     def hurry(self, give_up: float, stall: float) -> None:
-        """Lifts the pace, and waits for the first try of all files, unless no batch comes back for `stall` seconds."""
-        self._moved = time.monotonic()
+        """Lifts the pace, and waits for a new try of all files, unless nothing moves for `stall` seconds."""
+        self._moved, tried = time.monotonic(), self._next_try
         self._hurried.set()
-        while (wait := min(give_up, self._moved + stall) - time.monotonic()) > 0 and not self._tried.wait(wait):
-            pass
+        self.look_now.set()
+        while (wait := min(give_up, max(self._moved, self._read_at) + stall) - time.monotonic()) > 0:
+            if tried.wait(wait):
+                break
         self._hurried.clear()
+
+    def await_reading(self, done: threading.Event, stall: float) -> None:
+        """Gives up once nothing has been read for `stall` seconds."""
+        wait = stall
+        while wait > 0 and not done.wait(wait):
+            wait = self._read_at + stall - time.monotonic()
 
     def first_value(self, outcome: Outcome) -> Outcome:
         """Keeps an outcome from overtaking an earlier process's value for it."""
-        known = self._earliest.get(outcome.key, outcome)
-        return known if known.microseconds <= outcome.microseconds else outcome
+        known = self._earliest.get(outcome.key)
+        return Outcome(known[0], outcome.key, known[1]) if known and known[0] <= outcome.microseconds else outcome
 
     def learn(self) -> None:
         """Reads every file that is there when this process begins."""
-        for path in self._files():
-            with contextlib.suppress(OSError), contextlib.closing(File(path)) as file:  # `send` reports errors.
-                self._learn_file(file)
+        with self._opening:
+            for path in self._files():
+                with contextlib.suppress(OSError), contextlib.closing(File(path)) as file:  # `send` reports errors.
+                    self._learn_file(file)
         self.known.set()
+
+    def catch_up(self, batch: list[Outcome], stall: float) -> None:
+        """Reads what others had left when a batch was recorded. Nobody waits twice for a disk that hangs."""
+        if not self._caught_up.is_set() or all(each.microseconds < self._catching_up_to for each in batch):
+            return
+        self._caught_up, self._catching_up_to = threading.Event(), time.time_ns() // 1000
+
+        def learn() -> None:
+            try:
+                with self._opening:
+                    self._learn_new(self._files())
+            finally:
+                self._caught_up.set()
+
+        if start("ebb-outcomes", learn):
+            self.await_reading(self._caught_up, stall)
+        elif threading.current_thread().daemon:  # Python is ending, and will not wait for this thread.
+            learn()
+        else:
+            self._caught_up.set()
 
     def _learn_new(self, paths: list[str]) -> None:
         """Reads what others have left since. Files overlap in time, so no order of sending them would do."""
         for path in paths:
             with contextlib.suppress(OSError), contextlib.closing(File(path)) as file:
-                if file.size() != self._learned.get(path) and file.claim():
+                if file.is_left_over() and file.size() != self._learned.get(path):
                     self._learn_file(file)
+
+    def _forget_all_but(self, paths: list[str]) -> None:
+        self._learned = {path: self._learned[path] for path in paths if path in self._learned}
+        if not self._learned:
+            self._earliest = {}
 
     def _learn_file(self, file: File) -> None:
         self._learned[file.path] = file.size()
         if room := _MOST_KNOWN - len(self._earliest):
-            for _, outcome in itertools.islice(parse(file.read()), room):
-                self._earliest[outcome.key] = self.first_value(outcome)
+            for count, (_, outcome) in enumerate(itertools.islice(parse(file.read()), room), 1):
+                first = self.first_value(outcome)
+                self._earliest[first.key] = first.microseconds, first.value
+                if count % _SLICE == 0:
+                    self._give_way()
+            self._give_way()
+
+    def _give_way(self) -> None:
+        self._read_at = time.monotonic()
+        if self._read_at > self.unpaced_until and not self._hurried.is_set():
+            time.sleep(_BETWEEN_SLICES)
 
     def send(self, send_whole: Callable[[list[Outcome]], bool]) -> bool:
         """Tries each file once, and reports whether none is left. One stays until the ledger has answered for all."""
-        left = False
-        self._learn_new(paths := self._files())
+        left, tried, self._next_try = False, self._next_try, threading.Event()
+        with self._opening:
+            self._forget_all_but(paths := self._files())
+            self._learn_new(paths)
         for path in paths:
             try:
-                with contextlib.closing(File(path)) as file:
+                with self._opening:
+                    file = File(path)
+                with contextlib.closing(file):
                     left |= file.claim() and not self._send_file(file, send_whole)
             except (FileNotFoundError, BlockingIOError):  # It has been sent, or is this process's.
                 pass
             except OSError as error:
                 log(logging.ERROR, "ebb: cannot send the outcomes in %s: %r", path, error)
-        self._learned = {path: self._learned[path] for path in paths if path in self._learned}
-        if not self._learned:
-            self._earliest = {}
-        self._tried.set()
+        tried.set()
         return not left
 
     def _send_file(self, file: File, send_whole: Callable[[list[Outcome]], bool]) -> bool:
@@ -99,19 +149,23 @@ class Leftovers:
 
 
 def _batches(saved: bytes, path: str) -> Iterator[list[tuple[slice, Outcome]]]:
-    outcomes, unread = parse(saved), saved.count(b"\n") - saved.count(b" \n")
-    while batch := list(itertools.islice(outcomes, BATCH)):
-        unread -= len(batch)
+    def lines(begin: int, end: int) -> int:
+        return saved.count(b"\n", begin, end) - saved.count(b" \n", begin, end)
+
+    outcomes, unread, at = parse(saved), 0, 0
+    while batch := list(itertools.islice(outcomes, BATCH)):  # Counting a whole file at once would hold up baseline.
+        end = batch[-1][0].stop
+        unread, at = unread + lines(at, end) - len(batch), end
         yield batch
-    if unread > 0:
+    if (unread := unread + lines(at, len(saved))) > 0:
         log(logging.ERROR, "ebb: %d outcomes in %s are damaged, and lost", unread, path)
 
 
 def _strike_out(file: File, saved: bytes, places: list[slice]) -> None:
     """Puts spaces over answered outcomes, so that the next process goes on where this one ends."""
-    start = places[0].start
-    text = bytearray(saved[start : places[-1].stop])
+    first = places[0].start
+    text = bytearray(saved[first : places[-1].stop])
     for place in places:
-        text[place.start - start : place.stop - start] = b" " * (place.stop - place.start)
+        text[place.start - first : place.stop - first] = b" " * (place.stop - place.start)
     with contextlib.suppress(OSError):  # They are then sent again, which is safe.
-        file.overwrite(start, bytes(text))
+        file.overwrite(first, bytes(text))
