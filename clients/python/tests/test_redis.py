@@ -587,6 +587,58 @@ def test_a_baseline_that_joins_a_read_gets_its_answer_though_the_plans_server_di
         assert asyncio.run(main(folder + "/dying")) == b"a"
 
 
+@pytest.mark.parametrize("library", [redis, redis.asyncio], ids=["threads", "asyncio"])
+def test_a_shared_scan_that_began_on_baselines_client_stays_there(share, options, library):
+    async def with_asyncio(store):
+        return {member async for member in store.sscan_iter("members")}
+
+    with redis.Redis(**options) as primary:
+        primary.sadd("members", *(members := {b"m%d" % n for n in range(1000)}))
+    scan = with_asyncio if library is redis.asyncio else lambda store: set(store.sscan_iter("members"))
+    assert share(library, "dead", scan)[0] == members
+
+
+@pytest.mark.parametrize("page", [lambda s: s.sscan("members", 7), lambda s: s.pipeline().scan(7).execute()])
+def test_a_cursor_of_the_plans_server_is_not_sent_to_baselines(share, page):
+    assert isinstance(share(redis.asyncio, "dead", page)[0], redis.ConnectionError)
+
+
+def test_a_baseline_that_joins_a_scan_gets_all_of_it(agent, meanwhile, options, cluster):
+    members = {b"m%d" % n for n in range(1000)}
+    for server in options, cluster:
+        with redis.Redis(**server) as each:
+            each.sadd("members", *members)
+    servers = iter([options, cluster])
+    store = ebb.redis.store("features", lambda: redis.asyncio.Redis(**next(servers)))
+
+    async def main():
+        half, joined, shared, found = asyncio.Event(), asyncio.Event(), [], []
+
+        async def scan():
+            async for member in store.sscan_iter("members", count=100):
+                found.append(member)
+                if len(found) == len(members) // 2:
+                    half.set()
+                    await joined.wait()
+
+        async def plan():
+            shared.append(asyncio.create_task(scan()))
+            await asyncio.shield(shared[0])
+
+        async def baseline():
+            await half.wait()
+            joined.set()
+            await shared[0]
+
+        async with ebb.aio.Client(agent.address) as client, store:
+            await client.wait_for_agent(PATIENCE)
+            await client.do(ebb.Request(), baseline, {"heavy": plan})
+        return found
+
+    meanwhile(lambda: (agent.accept(), agent.start_plan(max_wait=0.001), agent.expect(_wire.RETURN)))
+    assert set(asyncio.run(main())) == members
+
+
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="journal/bugs/bug-dead-replica-fails-pythons-shared-read.md"
 )

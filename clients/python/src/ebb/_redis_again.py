@@ -13,9 +13,15 @@ _READS_ONLY = """
     ZCARD ZCOUNT ZDIFF ZINTER ZINTERCARD ZLEXCOUNT ZMSCORE ZRANDMEMBER ZRANGE ZRANGEBYLEX ZRANGEBYSCORE ZRANK
     ZREVRANGE ZREVRANGEBYLEX ZREVRANGEBYSCORE ZREVRANK ZSCORE ZUNION
     BF.EXISTS BF.MEXISTS FT.SEARCH JSON.GET JSON.MGET TS.GET TS.MGET TS.MRANGE TS.RANGE TS.REVRANGE VEMB VSIM
-"""  # It has no SCAN, whose cursor means nothing to another server.
-_READS = frozenset(_READS_ONLY.split())
+"""
+_SCANS = frozenset({"SCAN", "HSCAN", "SSCAN", "ZSCAN"})  # Only a first page may go to another server.
+_READS = frozenset(_READS_ONLY.split()) | _SCANS
 _REPLICAS_REFUSALS = "BusyLoadingError", "MasterDownError", "ReadOnlyError"
+
+
+def is_scan(command: object) -> bool:
+    name = command.decode("latin-1") if isinstance(command, bytes) else command
+    return isinstance(name, str) and name.upper() in _SCANS
 
 
 @dataclass

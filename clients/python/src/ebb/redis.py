@@ -7,8 +7,9 @@ from typing import Any, Protocol, TypeVar, cast
 
 from . import _redis_pools
 from ._plan import current
-from ._redis_again import Again
+from ._redis_again import Again, is_scan
 from ._redis_reads import Method, as_async_read, as_read, in_read
+from ._redis_scans import Scans
 
 __all__ = ["store"]
 
@@ -70,7 +71,11 @@ def store(name: str, connect: Callable[[], R]) -> R:
         vars(each)["pipeline"] = pipelines(each.pipeline)  # type: ignore[attr-defined]
     again = functools.partial(_command_again, cast(_Cluster, client).execute_command)
     methods = {"execute_command": counted(name, own("execute_command"), again), "pipeline": own("pipeline")}
-    if is_async and hasattr(client, "nodes_manager"):
+    if not hasattr(client, "nodes_manager"):  # Both of a cluster's clients have the same servers.
+        senders = cast(_Cluster, client).execute_command, cast(_Cluster, for_plans).execute_command
+        scans = Scans(*senders, functools.partial(counted, name), is_async)
+        methods["execute_command"] = scans.beside(methods["execute_command"])
+    elif is_async:
         _count_discovery(name, cast(_Cluster, client), cast(_Cluster, for_plans))
         methods["_execute_pipeline_by_slot"] = own("_execute_pipeline_by_slot")  # as for mget_nonatomic
     methods |= {method: modules(method) for method in ("json", "ts", "ft") if hasattr(client, method)}
@@ -81,7 +86,7 @@ def store(name: str, connect: Callable[[], R]) -> R:
 
 
 def _command_again(in_baseline: Method, /, *args: object, **options: object) -> Again | None:
-    if current.get() is None:  # Baseline's client is about to send it.
+    if current.get() is None or (args and is_scan(args[0])):  # Baseline's client sends it, or it may have a cursor.
         return None
     return Again(args[:1], lambda: in_baseline(*args, **options))
 
@@ -98,7 +103,8 @@ def _pipeline_again(client: Any, batch: Any, new: Method, /, *args: object, **op
         twin.command_stack, twin.scripts, twin.explicit_transaction = commands, scripts, is_transaction
         return twin.execute(*args, **options)
 
-    return Again([words[0] for words, _ in commands], send)
+    names = [words[0] for words, _ in commands]
+    return None if any(map(is_scan, names)) else Again(names, send)
 
 
 def _share_decoders(client: object, for_plans: object) -> None:
