@@ -11,3 +11,11 @@
 The same tester saw [another cause](bug-import-ends-before-clients-have-its-key.md) of changed hashes.
 
 **Test:** `TestWithdrawalsAreNotImportedBesideALedgerNodeOfVersion04`.
+
+## An import that was cut short
+
+A tester read that the same follows if an import ends between the signing keys and the controllers' state, and one late outcome reaches a target with a configuration before it is repeated. The target is live by then, and keeps its own key.
+
+**Fix:** The users' key also goes before the signing keys. That costs one more write.
+
+**Test:** `TestAnImportGivesTheUsersHashesBeforeItsTokensAreHonored` checks that order at each of the command's messages.

@@ -1,14 +1,12 @@
 package succession
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"github.com/lanternfeed/ebb/internal/control/controller"
 	"github.com/lanternfeed/ebb/internal/quorum"
@@ -51,7 +49,10 @@ func (i Import) FromFolder(ctx context.Context, dir string) (Result, error) {
 		bequest, err = controller.SalvageFolder(ctx, controllers, i.Into.ID)
 	}
 	if hasLedger {
-		done, unsaved := ledger.SalvageFolder(ctx, ledger.Config{Quorum: records}, i.Into.ID, i.Into.ledger, keysOf(bequest)...)
+		giveKeys := func(done *pb.RestoreResponse, keys [][]byte) error {
+			return i.honor(ctx, bequest, keys, &Result{Estimates: done.GetEstimatesRestored()})
+		}
+		done, unsaved := ledger.SalvageFolder(ctx, ledger.Config{Quorum: records, GiveKeys: giveKeys}, i.Into.ID, i.Into.ledger)
 		result.count(done)
 		err = errors.Join(err, unsaved)
 	} else if i.Into.ledger != nil && len(bequest.GetKey()) > 0 {
@@ -71,6 +72,6 @@ func (i Import) takeLoneKey(ctx context.Context, key []byte, result *Result) err
 		add = append(add, key)
 	}
 	held, err := i.Into.ledger.Keys(ctx, add...)
-	result.KeyAwaitsLedger = !slices.ContainsFunc(held, func(k []byte) bool { return bytes.Equal(k, key) })
+	result.KeyAwaitsLedger = !hasKey(held, key)
 	return err
 }

@@ -6,7 +6,9 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -116,5 +118,33 @@ func TestTwoCopiesOfAControllerEachBringTheirOwnScopedStop(t *testing.T) {
 	}
 	if stops := must(to.inService(ctx)).GetControls().GetScoped(); len(stops) != 2 {
 		t.Errorf("the stops are %v", stops)
+	}
+}
+
+// A late outcome makes the target live. An import that is repeated after that no longer brings the users' hashes.
+func TestAnImportGivesTheUsersHashesBeforeItsTokensAreHonored(t *testing.T) {
+	t.Parallel()
+	for _, running := range []bool{false, true} {
+		ctx, from, to := t.Context(), start(t, t.TempDir()), start(t, t.TempDir())
+		from.record(ctx, from.token(ctx))
+		key, own := must(from.inService(ctx)).GetKey(), must(to.inService(ctx)).GetKey()
+		var early atomic.Bool
+		into := must(Find(ctx, transport.Config{Wrap: func(conn net.Conn, _ string) net.Conn {
+			return tappedConn{conn, func([]byte) {
+				honored, _ := to.ledger.Keys(ctx)
+				if held, _ := to.admin.Bequest(ctx); bytes.Equal(held.GetKey(), own) && slices.ContainsFunc(honored, func(k []byte) bool { return bytes.Equal(k, key) }) {
+					early.Store(true)
+				}
+			}}
+		}}, []string{to.server.Addr()}))
+		if job := (Import{Into: into, Timeout: time.Minute}); running {
+			must(job.FromCluster(ctx, from.Cluster))
+		} else {
+			must(0, from.server.Close())
+			must(job.FromFolder(ctx, from.dir))
+		}
+		if must(0, into.Close()); early.Load() {
+			t.Errorf("running: %v, and the signing key came first", running)
+		}
 	}
 }

@@ -31,18 +31,12 @@ func (i Import) FromCluster(ctx context.Context, from *Cluster) (Result, error) 
 		return result, err
 	}
 	leasesEnd := time.Now().Add(lease.Max)
-	if err := finishLedger(ctx, copier, &result); err != nil {
+	if err := i.finishLedger(ctx, from, copier, &result); err != nil {
 		return result, err
 	}
 	// Until then the source's gates may still work, unseen by a stop or a cap of the target.
 	wait.Sleep(ctx, time.Until(leasesEnd))
-	err := i.takeOver(ctx, func(ctx context.Context) (*pb.Bequest, error) {
-		bequest, err := from.admin.Bequest(ctx)
-		if err == nil { // The source's ledger may never have learned it.
-			_, err = i.Into.ledger.Keys(ctx, keysOf(bequest)...)
-		}
-		return bequest, err
-	}, &result)
+	err := i.takeOver(ctx, from.admin.Bequest, &result)
 	return result, err
 }
 
@@ -101,15 +95,21 @@ func catchUp(ctx context.Context, copier *ledgerclient.Copier, result *Result) e
 	}
 }
 
-// finishLedger moves the keys last. Until then the target takes no outcome for the source's tokens, so none can overtake an earlier one.
-func finishLedger(ctx context.Context, copier *ledgerclient.Copier, result *Result) error {
+func (i Import) finishLedger(ctx context.Context, from *Cluster, copier *ledgerclient.Copier, result *Result) error {
 	done, err := copier.Pass(ctx)
 	if result.count(done); err != nil {
 		return err
 	}
 	keys, err := copier.From.Keys(ctx)
-	if err == nil {
-		_, err = copier.To.Keys(ctx, keys...)
+	if err != nil {
+		return err
 	}
-	return err
+	var source *pb.Bequest
+	if err := i.step(ctx, "reading the source's key", func(ctx context.Context) (err error) {
+		source, err = from.admin.Bequest(ctx)
+		return err
+	}); err != nil {
+		return err
+	}
+	return i.honor(ctx, source, keys, result)
 }

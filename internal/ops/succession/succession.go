@@ -161,11 +161,29 @@ func hasNoUsers(target *pb.Bequest, result *Result) bool {
 	return result.Estimates || !hasRun && (result.NoLedger || len(target.GetConfig()) == 0)
 }
 
-func keysOf(source *pb.Bequest) [][]byte {
-	if len(source.GetKey()) == 0 {
-		return nil
-	}
-	return [][]byte{source.GetKey()}
+// honor gives the target the source's signing keys, which must wait for the records. Until then it takes no outcome for the source's tokens,
+// so none can overtake an earlier one. The users' hashes go first, since one such outcome would keep a repeated import from bringing them.
+func (i Import) honor(ctx context.Context, source *pb.Bequest, keys [][]byte, result *Result) error {
+	return i.step(ctx, "importing the signing keys", func(ctx context.Context) error {
+		if key := source.GetKey(); len(key) > 0 {
+			target, err := i.Into.admin.Bequest(ctx)
+			if err == nil && hasNoUsers(target, result) {
+				err = i.Into.admin.Inherit(ctx, &pb.InheritRequest{UserKey: key})
+			}
+			if err != nil {
+				return err
+			}
+			if !hasKey(keys, key) { // The source's ledger has never learned it.
+				keys = append([][]byte{key}, keys...)
+			}
+		}
+		_, err := i.Into.ledger.Keys(ctx, keys...)
+		return err
+	})
+}
+
+func hasKey(keys [][]byte, key []byte) bool {
+	return slices.ContainsFunc(keys, func(k []byte) bool { return bytes.Equal(k, key) })
 }
 
 func withdraws(source *pb.Bequest) bool {

@@ -40,6 +40,8 @@ type Config struct {
 	ReserveBytes uint64
 	// WallClock defaults to time.Now. Neither a wrong step nor a wrong start, once it is put right, expires a token.
 	WallClock func() time.Time
+	// GiveKeys, if set, passes on the signing keys in SalvageFolder's place, once the records are in.
+	GiveKeys func(done *ebbv1.RestoreResponse, keys [][]byte) error
 
 	layout     layout
 	maxBallast uint64

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -23,18 +22,17 @@ import (
 var ErrPartlySalvaged = errors.New("some records cannot be read, and all others were copied")
 
 // SalvageFolder retires a stopped node's folder, and gives its signing keys, records and estimates to another ledger.
-// Any further keys go with the folder's own, which is only after the records.
-func SalvageFolder(ctx context.Context, cfg Config, successor identity.ID, to *ledgerclient.Client, keys ...[]byte) (done *ebbv1.RestoreResponse, err error) {
+func SalvageFolder(ctx context.Context, cfg Config, successor identity.ID, to *ledgerclient.Client) (done *ebbv1.RestoreResponse, err error) {
 	cfg.layout = cmp.Or(cfg.layout, standardLayout)
 	cfg.Quorum.Group, cfg.Quorum.StateMachine = identity.Ledger, newMachine(cfg.layout)
 	err = quorum.RetireFolder(ctx, cfg.Quorum, successor, func(db pebble.Reader, unapplied [][]byte) (err error) {
-		done, err = cfg.salvage(ctx, db, unapplied, to, keys...)
+		done, err = cfg.salvage(ctx, db, unapplied, to)
 		return err
 	})
 	return done, err
 }
 
-func (c *Config) salvage(ctx context.Context, db pebble.Reader, unapplied [][]byte, to *ledgerclient.Client, keys ...[]byte) (*ebbv1.RestoreResponse, error) {
+func (c *Config) salvage(ctx context.Context, db pebble.Reader, unapplied [][]byte, to *ledgerclient.Client) (*ebbv1.RestoreResponse, error) {
 	left := readScraps(db, c.layout)
 	done, err := to.RestoreParts(ctx, func(give func(*ebbv1.ScanPart, *block.Block) error) error {
 		var unsent error
@@ -61,12 +59,11 @@ func (c *Config) salvage(ctx context.Context, db pebble.Reader, unapplied [][]by
 		}
 		return (&scanner{store: left.store, send: send}).sendEstimators(pieces)
 	})
-	if err == nil { // Until it has the keys it takes no outcome for the folder's tokens, so none can overtake an earlier one.
-		own := left.keys(unapplied)
-		further := slices.DeleteFunc(slices.Clone(keys), func(key []byte) bool {
-			return slices.ContainsFunc(own, func(k []byte) bool { return bytes.Equal(k, key) })
-		})
-		_, err = to.Keys(ctx, append(further, own...)...)
+	// Until it has the keys it takes no outcome for the folder's tokens, so none can overtake an earlier one.
+	if err == nil && c.GiveKeys != nil {
+		err = c.GiveKeys(done, left.keys(unapplied))
+	} else if err == nil {
+		_, err = to.Keys(ctx, left.keys(unapplied)...)
 	}
 	return done, cmp.Or(err, left.unread)
 }
