@@ -669,7 +669,9 @@ type Offer struct {
 	Plans    []*OfferedPlan    `protobuf:"bytes,7,rep,name=plans,proto3" json:"plans,omitempty"`
 	Features []*OfferedFeature `protobuf:"bytes,12,rep,name=features,proto3" json:"features,omitempty"`
 	// The client follows ValueTerms.dither. One of 0.3 does not.
-	Dithers       bool `protobuf:"varint,13,opt,name=dithers,proto3" json:"dithers,omitempty"`
+	Dithers bool `protobuf:"varint,13,opt,name=dithers,proto3" json:"dithers,omitempty"`
+	// Set by the client's relay, from 0.5 on.
+	Zone          string `protobuf:"bytes,14,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -765,6 +767,13 @@ func (x *Offer) GetDithers() bool {
 		return x.Dithers
 	}
 	return false
+}
+
+func (x *Offer) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
 }
 
 type OfferedPlan struct {
@@ -2142,7 +2151,7 @@ const file_ebb_v1_report_proto_rawDesc = "" +
 	"\aversion\x18\b \x01(\tR\aversion\"Z\n" +
 	"\vQuietReport\x12\x19\n" +
 	"\bstart_ms\x18\x01 \x01(\x03R\astartMs\x12$\n" +
-	"\x05spans\x18\x04 \x03(\v2\x0e.ebb.v1.SketchR\x05spansJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\x9b\x02\n" +
+	"\x05spans\x18\x04 \x03(\v2\x0e.ebb.v1.SketchR\x05spansJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xaf\x02\n" +
 	"\x05Offer\x12\x16\n" +
 	"\x06weight\x18\x01 \x01(\x02R\x06weight\x12\x1a\n" +
 	"\bendpoint\x18\x02 \x01(\tR\bendpoint\x12\x18\n" +
@@ -2153,7 +2162,8 @@ const file_ebb_v1_report_proto_rawDesc = "" +
 	"\x06cohort\x18\x06 \x01(\rR\x06cohort\x12)\n" +
 	"\x05plans\x18\a \x03(\v2\x13.ebb.v1.OfferedPlanR\x05plans\x122\n" +
 	"\bfeatures\x18\f \x03(\v2\x16.ebb.v1.OfferedFeatureR\bfeatures\x12\x18\n" +
-	"\adithers\x18\r \x01(\bR\adithers\"M\n" +
+	"\adithers\x18\r \x01(\bR\adithers\x12\x12\n" +
+	"\x04zone\x18\x0e \x01(\tR\x04zone\"M\n" +
 	"\vOfferedPlan\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06hinted\x18\x02 \x01(\bR\x06hinted\x12\x12\n" +

@@ -2005,7 +2005,9 @@ type SavedPool struct {
 	Share float64                `protobuf:"fixed64,2,opt,name=share,proto3" json:"share,omitempty"`
 	CutBy HarmTest               `protobuf:"varint,3,opt,name=cut_by,json=cutBy,proto3,enum=ebb.v1.HarmTest" json:"cut_by,omitempty"`
 	// The part of its gates' time that was not core time, when they last did extra work. Learned costs are in the former.
-	Surplus       float64 `protobuf:"fixed64,4,opt,name=surplus,proto3" json:"surplus,omitempty"`
+	Surplus float64 `protobuf:"fixed64,4,opt,name=surplus,proto3" json:"surplus,omitempty"`
+	// For a store, how long reads took when its windows were last full.
+	FullReadNs    int64 `protobuf:"varint,5,opt,name=full_read_ns,json=fullReadNs,proto3" json:"full_read_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2064,6 +2066,13 @@ func (x *SavedPool) GetCutBy() HarmTest {
 func (x *SavedPool) GetSurplus() float64 {
 	if x != nil {
 		return x.Surplus
+	}
+	return 0
+}
+
+func (x *SavedPool) GetFullReadNs() int64 {
+	if x != nil {
+		return x.FullReadNs
 	}
 	return 0
 }
@@ -3330,12 +3339,14 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\x05state\x18\x02 \x01(\v2\x13.ebb.v1.PolicyStateR\x05state\"<\n" +
 	"\fGrantVersion\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
-	"\x06serial\x18\x02 \x01(\x04R\x06serial\"x\n" +
+	"\x06serial\x18\x02 \x01(\x04R\x06serial\"\x9a\x01\n" +
 	"\tSavedPool\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05share\x18\x02 \x01(\x01R\x05share\x12'\n" +
 	"\x06cut_by\x18\x03 \x01(\x0e2\x10.ebb.v1.HarmTestR\x05cutBy\x12\x18\n" +
-	"\asurplus\x18\x04 \x01(\x01R\asurplus\"\x93\x01\n" +
+	"\asurplus\x18\x04 \x01(\x01R\asurplus\x12 \n" +
+	"\ffull_read_ns\x18\x05 \x01(\x03R\n" +
+	"fullReadNs\"\x93\x01\n" +
 	"\n" +
 	"SavedScope\x12$\n" +
 	"\x04cuts\x18\x01 \x03(\v2\x10.ebb.v1.SavedCutR\x04cuts\x12-\n" +
