@@ -30,7 +30,7 @@ type poolUse struct {
 
 type site struct{ zone, shard string }
 
-type spareTime struct{ usable, total float64 }
+type spareTime struct{ usable, surplus, total float64 }
 
 type trip struct {
 	calls, seconds float64
@@ -59,7 +59,7 @@ func (c *Census) learnPools(elapsed time.Duration, reports []*pb.PoolReport) {
 			}
 			p := c.pools[r.Name]
 			spare, keep := at(p.spare, site{u.Zone, u.Shard}), callMemory/(callMemory+u.Use.Calls)
-			spare.usable, spare.total = spare.usable+u.Use.Usable, spare.total+u.Use.Total
+			spare.usable, spare.surplus, spare.total = spare.usable+u.Use.Usable, spare.surplus+u.Use.Surplus, spare.total+u.Use.Total
 			p.calls, p.bytes, p.seconds = p.calls*keep+u.Use.Calls, p.bytes*keep+u.Use.Bytes, p.seconds*keep+u.Use.Extra
 			switch zone, _, formed := cells.Parse(u.GetBorrower()); {
 			case u.Borrower == nil:
@@ -84,7 +84,7 @@ func at[K comparable, V any](m map[K]*V, key K) *V {
 func (p *poolUse) age(elapsed time.Duration) (empty bool) {
 	keep := fade(elapsed, spareMemory)
 	maps.DeleteFunc(p.spare, func(_ site, s *spareTime) bool {
-		s.usable, s.total = s.usable*keep, s.total*keep
+		s.usable, s.surplus, s.total = s.usable*keep, s.surplus*keep, s.total*keep
 		return s.total < leastCount
 	})
 	maps.DeleteFunc(p.lent, func(_ cells.Route, t *trip) bool {
@@ -123,6 +123,16 @@ func (c *Census) Bytes(pool string) float64 {
 func (c *Census) CallMs(pool string) float64 {
 	if p := c.pools[pool]; p != nil {
 		return 1e3 * ratio(p.seconds, p.calls)
+	}
+	return 0
+}
+
+// CoreShare is the cores in a slot of some of a pool's gates, or 0 if they have not reported.
+func (c *Census) CoreShare(pool string, of cells.Reach) float64 {
+	if p := c.pools[pool]; p != nil {
+		if seen := p.spare[site{of.Zone, of.Shard}]; seen != nil {
+			return ratio(seen.total-seen.surplus, seen.total)
+		}
 	}
 	return 0
 }

@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -123,7 +124,7 @@ func (b *Brain) Advice(pool string, demand *advice.Demand) []*pb.Advice {
 		if i < 0 {
 			i, all = len(all), append(all, &pb.Advice{Zone: r.Zone})
 		}
-		all[i].Cores += r.Cores * b.coreShare(pool)
+		all[i].Cores += r.Cores * cmp.Or(b.census.CoreShare(pool, r), b.coreShare(pool))
 	}
 	if len(all) == 0 {
 		all = append(all, &pb.Advice{})

@@ -1,11 +1,13 @@
 package services
 
 import (
+	"math"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/control/cells"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
 const onePlan = `
@@ -80,5 +82,24 @@ func TestSilenceLowersTheAdviceOnlyWhileRelaysAreHeard(t *testing.T) {
 	w.unheard = false
 	if w.run(time.Minute); w.advised("model") != 0 {
 		t.Errorf("with relays and no clients, it advises %v", w.advised("model"))
+	}
+}
+
+func TestEachZonesCoresAreCountedByItsOwnReplicasSlots(t *testing.T) {
+	w := adviceWorld(t, onePlan)
+	w.reach, w.surplus = []cells.Reach{gatesIn("east", "east"), gatesIn("west", "west")}, 0.6
+	w.reach[0].Cores, w.reach[1].Cores = 4, 16
+	for range 80 { // Each has four cores.
+		w.all.Hear(w.now, &pb.RelayRequest{Report: &pb.Report{Pools: []*pb.PoolReport{{Name: "model", Zones: []*pb.ZoneUse{
+			{Zone: "east", Use: &pb.GateUse{Total: 1, Usable: 1}}, {Zone: "west", Use: &pb.GateUse{Total: 4, Usable: 4, Surplus: 3}},
+		}}}}}, 0)
+		w.run(round)
+	}
+	got := map[string]float64{}
+	for _, a := range w.advice() {
+		got[a.Zone] += math.Round(10*a.Cores) / 10
+	}
+	if got["east"] != 4 || got["west"] != 4 {
+		t.Errorf("the zones have %v cores", got)
 	}
 }
