@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -21,7 +22,7 @@ func (b *Brain) Belongings() *pb.Belongings {
 	all := &pb.Belongings{Plans: b.accounts.save(), Withdrawals: b.values.withdrawn.save(b.plans), Governor: b.scope.Save(), Features: b.featureTerms()}
 	all.Governor.Verdicts, all.Governor.Cuts = b.scope.Verdicts(), b.withOthers(all.Governor.Cuts)
 	for _, p := range b.pools {
-		all.Pools = append(all.Pools, &pb.SavedPool{Name: p.Name, Share: p.share, CutBy: p.cutBy, Surplus: p.surplusShare})
+		all.Pools = append(all.Pools, &pb.SavedPool{Name: p.Name, Share: p.share, CutBy: p.cutBy, Surplus: p.surplusShare, FullReadNs: int64(p.store.fullRead)})
 	}
 	return all
 }
@@ -166,6 +167,7 @@ func (b *Brain) restrain(now mono.Time, by *pb.Belongings) {
 	b.scope.RestoreVerdicts(held.Verdicts)
 	for _, p := range b.pools {
 		saved := named(by.Pools, p.Name)
+		p.store.fullRead = max(p.store.fullRead, time.Duration(saved.GetFullReadNs()))
 		if p.surplusShare = cmp.Or(p.surplusShare, saved.GetSurplus()); saved.GetCutBy() != pb.HarmTest_HARM_TEST_NONE && saved.Share < p.share {
 			p.limiter = limiter{max(saved.Share, frontEndsLeastShare), saved.CutBy, now}
 		}

@@ -66,11 +66,11 @@ func (b *Brain) zoneCause(zone string) cause {
 	return cause{"limit", zone, fmt.Sprintf("An operator has limited extra work in this zone to %.3g%% of spare capacity. `ebb limit 100%% --zone %%s` lifts that.", 100*b.limitIn(zone))}
 }
 
-// learnQueued compares a store's usual reads with its slowest, which met full windows. If the windows were always full, all would
+// learnQueued compares a store's usual reads with those that met full windows. If the windows were always full, all would
 // be so slow. So a limit, which keeps reads quick, would otherwise be a share of more turns than the store could ever give.
 func (p *pool) learnQueued() {
 	if s := &p.store; s.p99 > 0 {
-		p.queued = 1 - ratio(s.median.Seconds(), s.p99.Seconds())
+		p.queued = 1 - ratio(s.median.Seconds(), max(s.p99, s.fullRead).Seconds())
 	}
 }
 

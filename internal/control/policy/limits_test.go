@@ -113,6 +113,42 @@ func TestALimitOnAStoreIsAShareOfWhatFullWindowsWouldServe(t *testing.T) {
 	}
 }
 
+func TestASmallLimitHoldsOnAStoreWhoseReadsNoLongerWait(t *testing.T) {
+	const workers, read, limit = 2, 2 * time.Millisecond, 0.05
+	for name, refused := range map[string]uint64{"after full load": 10, "after chance bursts": 0} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, onAStore)
+			// run returns the plan's share of the store.
+			run := func(steps int, turns float64, slowest time.Duration, refused uint64) (used float64) {
+				var reads meter.Sketch
+				for i := range 10 {
+					reads.Add(max(read, time.Duration(i/9)*slowest))
+				}
+				for range steps {
+					w.brain.Report(w.now, &pb.Report{Stores: []*pb.StoreReport{{
+						Name: "redis", WindowSeconds: step.Seconds(), LimitSeconds: turns * step.Seconds(), Reads: reads.Proto(), Refused: refused,
+					}}})
+					used += w.run(step)["redis"] / 1e3 / workers / float64(steps)
+				}
+				return used
+			}
+			limits := Limits{Plans: map[string]float64{"wide": limit}}
+			w.brain.SetLimits(w.now, limits)
+			run(10, workers, read, 10)
+			run(10, 2*workers, 2*read, refused)
+			run(20, 2*workers, read, 0)
+			w.within("its share", run(40, 2*workers, read, 0), 0.6*limit, 1.3*limit)
+			w.brain = New(w.cfg, w.saved, w.now, 2)
+			w.brain.SetLimits(w.now, limits)
+			run(20, 2*workers, read, 0)
+			w.within("its share under a new leader", run(40, 2*workers, read, 0), 0.6*limit, 1.3*limit)
+			run(10, 2*workers, read, 10)
+			w.within("its share, once full windows are quick", run(40, 2*workers, read, 0), 1.4*limit, 2.6*limit)
+		})
+	}
+}
+
 // This test is expected to fail: journal/bugs/bug-local-limit-is-only-an-average.md.
 func TestALimitOnALocalPoolHoldsInTheBusiestFrontEnd(t *testing.T) {
 	t.Parallel()

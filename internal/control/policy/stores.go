@@ -15,6 +15,8 @@ const (
 	overbookStore, growingRoom = 1.3, 0.25
 	// A step's reads are summed up in at most readsPerStep, so that no one step decides a store's distance.
 	readsPerStep = 3
+	// Windows grow only when they are full. Their mean has surely grown if it is so many times as large.
+	clearGrowth = 1.05
 )
 
 // storeState is what the leader knows of a pool that is a store.
@@ -25,6 +27,9 @@ type storeState struct {
 
 	// Of those reads:
 	quickest, median, p99 time.Duration
+	// fullRead is how long reads took when the windows were last full, and fullLimit their mean limit then.
+	fullRead  time.Duration
+	fullLimit float64
 
 	distance window.Distance
 }
@@ -41,6 +46,19 @@ func (b *Brain) learnStore(elapsed time.Duration, p *pool, r *pb.Report) {
 	}
 	s.distance.Learn(sample, ratio(report.GetLimitSeconds(), report.GetWindowSeconds()), b.storeNeed(p.Name).Span)
 	s.distance.Bound(b.storeNeed(p.Name).Quickest)
+	s.learnFull(report.GetRefused() > 0, s.distance.SlowRead(b.storeNeed(p.Name).PerTrip, 1))
+}
+
+// learnFull notes the reads of full windows. Those keep their size for as long as a small limit leaves them nearly empty.
+// A read that took over slow has shrunk its window, and says no more of the rest.
+func (s *storeState) learnFull(refused bool, slow time.Duration) {
+	switch limit, took := ratio(s.limit, s.windows), min(s.p99, slow); {
+	case took == 0:
+	case refused:
+		s.fullRead, s.fullLimit = took, limit
+	case limit > clearGrowth*s.fullLimit:
+		s.fullRead, s.fullLimit = max(s.fullRead, took), limit
+	}
 }
 
 // learn takes a step's report of the store, which may be nil.
