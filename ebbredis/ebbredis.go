@@ -18,7 +18,8 @@ var (
 
 // Store hooks the client that baseline uses. It treats each command or pipeline as one
 // ebb.Read of the named store, and sends those of plans on the connections of forPlans, which must be a second
-// client for the same data. So a plan never holds a connection that baseline is waiting for.
+// client for the same data. So a plan never holds a connection that baseline is waiting for. The one
+// exception is a detached scan where the two may use different servers, since baseline may share its cursor.
 //
 //	ebbredis.Store("features", rdb, redis.NewClient(&redis.Options{Addr: addr}))
 //
@@ -33,6 +34,7 @@ var (
 // Call Store before forPlans is first used, and before deriving any client from baseline.
 func Store(store string, baseline, forPlans redis.UniversalClient) {
 	r := &router{reader: reader{store: store, sameShards: sameShards(baseline, forPlans)}, baseline: baseline, mismatch: mismatch(baseline, forPlans)}
+	r.sameServers = sameServers(baseline, forPlans)
 	entry := &tap{func(ctx context.Context, at *link, cmds []redis.Cmder) error { return at.next(ctx, cmds) }}
 	forPlans.AddHook(entry)
 	if single, ok := forPlans.(*redis.Client); ok {

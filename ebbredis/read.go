@@ -38,6 +38,9 @@ func (p *passage) trespass(ctx context.Context, why error, onBaselines sender, c
 
 type passageKey struct{}
 
+// stayingKey marks a read that has been let into baseline's connections. It meets the head again at a shard, and in a handshake.
+type stayingKey struct{}
+
 // withoutPassage makes later tails take a context's commands for baseline's.
 func withoutPassage(ctx context.Context) context.Context {
 	return context.WithValue(ctx, passageKey{}, (*passage)(nil))
@@ -87,12 +90,16 @@ func (r *reader) passageOf(ctx context.Context, cmds []redis.Cmder) *passage {
 
 // exchange sends commands on the plans' connections, and judges the store's own answers. onBaselines is the other way on.
 func (r *reader) exchange(ctx context.Context, cmds []redis.Cmder, p *passage, onBaselines sender) error {
-	check := &shardCheck{sameShards: r.sameShards, passage: p, onBaselines: onBaselines}
-	answer := check.around(ctx, cmds)
+	var answer error
+	if p.forPlans == nil {
+		answer = onBaselines(context.WithValue(withoutPassage(ctx), stayingKey{}, true), cmds)
+	} else {
+		answer = (&shardCheck{sameShards: r.sameShards, passage: p, onBaselines: onBaselines}).around(ctx, cmds)
+	}
 	if len(cmds) == 1 { // go-redis would do this only after its hooks.
 		cmds[0].SetErr(answer)
 	}
-	if failureOf(answer, cmds) != nil && mayBeAwaited(p.plan) {
+	if p.forPlans != nil && failureOf(answer, cmds) != nil && mayBeAwaited(p.plan) {
 		if again, why := repeatable(cmds); why != nil {
 			client.ReadFailed(p.plan, r.store) // Trespassing ends the plan, after which the read looks cut short.
 			failAll(again, nil)

@@ -20,6 +20,8 @@ type router struct {
 	head     *tap  // in baseline and all that is derived from it
 	bare     links // in the plans' client, past all of its user's hooks
 	mismatch error // why the plans' client cannot stand in for baseline, if so
+	// sameServers says that a cursor from one client is good on the other.
+	sameServers bool
 
 	extending sync.Mutex
 }
@@ -32,12 +34,24 @@ func (r *router) route(ctx context.Context, at *link, cmds []redis.Cmder) error 
 		}
 		return client.Read(ctx, r.store, func() error { return at.next(ctx, cmds) })
 	}
+	if ctx.Value(stayingKey{}) != nil {
+		return at.next(ctx, cmds)
+	}
 	if r.mismatch != nil {
 		return trespass(ctx, r.mismatch, at.next, cmds)
 	}
 	on := r.wayOn(at)
 	if on == nil {
 		return trespass(ctx, errOtherClient, at.next, cmds)
+	}
+	// Only the server that gave a cursor knows its meaning, so no page of a scan can be sent
+	// again to another. All pages that baseline may be waiting for therefore go to its own server.
+	if !r.sameServers && slices.ContainsFunc(cmds, isScan) {
+		if timeout, detached := client.OwnLimits(ctx); detached {
+			return r.read(ctx, cmds, &way{hooks: on.hooks, tail: on.tail})
+		} else if !timeout.IsZero() {
+			return trespass(ctx, errScans, at.next, cmds)
+		}
 	}
 	return r.read(ctx, cmds, on)
 }
@@ -64,7 +78,7 @@ func (r *router) wayOn(at *link) *way {
 type way struct {
 	hooks    sender
 	tail     *tap
-	forPlans sender
+	forPlans sender // nil for a way that stays in baseline's client
 }
 
 // extend puts a tail after baseline's last hook, where plans' commands cross over to into. It returns the head's new links.
