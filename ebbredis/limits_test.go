@@ -45,3 +45,13 @@ func TestADetachedReadIsAnsweredInTimeThoughThePlansServerHangs(t *testing.T) {
 	})
 	knownbug.Shows(t, err != nil, "the plans' client uses up the read's timeout")
 }
+
+func TestADetachedScriptWithAShortTimeoutIsAnsweredThoughThePlansServerLacksIt(t *testing.T) {
+	rdb, _, script := scriptOnlyOnThePrimary(t)
+	err := detached(t, func(ctx context.Context) error {
+		ctx, cancel := context.WithTimeout(ctx, time.Minute) // The cutoff is an hour away.
+		defer cancel()
+		return script.EvalSha(ctx, rdb, nil).Err()
+	})
+	knownbug.Shows(t, err != nil, "it looks like a call of the plan's own, which may go on to send the script")
+}

@@ -99,8 +99,8 @@ func (r *reader) exchange(ctx context.Context, cmds []redis.Cmder, p *passage, o
 	if len(cmds) == 1 { // go-redis would do this only after its hooks.
 		cmds[0].SetErr(answer)
 	}
-	if p.forPlans != nil && failureOf(answer, cmds) != nil && mayBeAwaited(p.plan) {
-		if again, why := repeatable(cmds); why != nil {
+	if withScripts := keepsNoScript(p.plan, cmds); p.forPlans != nil && (withScripts || failureOf(answer, cmds) != nil) && mayBeAwaited(p.plan) {
+		if again, why := repeatable(cmds, withScripts); why != nil {
 			client.ReadFailed(p.plan, r.store) // Trespassing ends the plan, after which the read looks cut short.
 			failAll(again, nil)
 			if answer = p.trespass(ctx, why, onBaselines, again); len(cmds) == 1 {

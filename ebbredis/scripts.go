@@ -3,15 +3,35 @@ package ebbredis
 import (
 	"context"
 	"fmt"
+	"runtime"
+	"slices"
 	"strings"
 	"sync"
 
 	"github.com/redis/go-redis/v9"
 
 	"github.com/lanternfeed/ebb/internal/base/extra"
+	"github.com/lanternfeed/ebb/internal/client"
 )
 
 func isNoScript(err error) bool { return redis.HasErrorPrefix(err, "NOSCRIPT") }
+
+// keepsNoScript reports whether detached work has got NOSCRIPT, and is not about to send that script itself, as Script.Run
+// does. That one must be left its error, or the plans' server would never be given the script. Only the stack shows it.
+func keepsNoScript(read context.Context, cmds []redis.Cmder) bool {
+	if !slices.ContainsFunc(cmds, func(cmd redis.Cmder) bool { return isNoScript(cmd.Err()) }) {
+		return false
+	}
+	callers := make([]uintptr, 256)
+	frames := runtime.CallersFrames(callers[:runtime.Callers(0, callers)])
+	for frame, more := frames.Next(); more; frame, more = frames.Next() {
+		if strings.HasPrefix(frame.Function, "github.com/redis/go-redis/v9.(*Script).Run") {
+			return false
+		}
+	}
+	_, detached := client.OwnLimits(read)
+	return detached
+}
 
 // missingScripts keeps a call that got NOSCRIPT in progress until the plan has run that script after all, with the
 // same keys and arguments, as Script.Run does. A plan that returns before then fails, as with any unfinished call.

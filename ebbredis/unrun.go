@@ -10,16 +10,17 @@ import (
 )
 
 // repeatable returns the failed commands that can be sent again apart from the rest, and the failure.
-// That is safe if none of the commands writes, or if those were never run.
-func repeatable(cmds []redis.Cmder) (again []redis.Cmder, why error) {
+// That is safe if none of the commands writes, or if those were never run. withScripts counts a missing script as a failure.
+func repeatable(cmds []redis.Cmder, withScripts bool) (again []redis.Cmder, why error) {
+	lacksScript := func(cmd redis.Cmder) bool { return withScripts && isNoScript(cmd.Err()) }
 	inner, isTx := cmds, len(cmds) > 2 && cmds[0].Name() == "multi"
 	if isTx {
 		inner = cmds[1 : len(cmds)-1]
 	}
 	switch {
 	case all(inner, onlyReads):
-		again = only(inner, func(cmd redis.Cmder) bool { return isFailure(cmd.Err()) })
-	case !isTx && all(cmds, refused):
+		again = only(inner, func(cmd redis.Cmder) bool { return isFailure(cmd.Err()) || lacksScript(cmd) })
+	case !isTx && all(cmds, func(cmd redis.Cmder) bool { return refused(cmd) || lacksScript(cmd) }):
 		again = cmds
 	case isTx && redis.IsExecAbortError(cmds[len(cmds)-1].Err()): // That says that none was run.
 		again = only(inner, refused)

@@ -251,3 +251,31 @@ func TestADetachedScriptThatAnswersLikeARefusalRunsOnce(t *testing.T) {
 		t.Errorf("got %v, from a script that ran %q times", err, ran)
 	}
 }
+
+// scriptOnlyOnThePrimary returns a client whose plans' server lacks a script, which counts its runs under "n".
+func scriptOnlyOnThePrimary(t *testing.T) (rdb, replica *redis.Client, script *redis.Script) {
+	primary, _ := startRedis(t)
+	replica, _ = startRedis(t)
+	script = redis.NewScript("return redis.call('incr', 'n')")
+	if err := script.Load(t.Context(), primary).Err(); err != nil {
+		t.Fatal(err)
+	}
+	return withPlansOn(t, primary, dialing(replica)), replica, script
+}
+
+func TestADetachedScriptThatThePlansServerLacksRunsOnBaselines(t *testing.T) {
+	rdb, replica, script := scriptOnlyOnThePrimary(t)
+	err := errors.Join(
+		detached(t, func(ctx context.Context) error { return script.EvalSha(ctx, rdb, nil).Err() }),
+		detached(t, func(ctx context.Context) error {
+			_, err := rdb.Pipelined(ctx, func(pipe redis.Pipeliner) error { return script.EvalSha(ctx, pipe, nil).Err() })
+			return err
+		}))
+	if ran := rdb.Get(t.Context(), "n").Val(); err != nil || ran != "2" {
+		t.Errorf("got %v, from two scripts that ran %q times", err, ran)
+	}
+	err = detached(t, func(ctx context.Context) error { return script.Run(ctx, rdb, nil).Err() })
+	if loaded := script.Exists(t.Context(), replica).Val(); err != nil || !loaded[0] {
+		t.Errorf("Run gave %v, and left the plans' server with the script: %v", err, loaded)
+	}
+}
