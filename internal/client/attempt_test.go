@@ -114,3 +114,22 @@ func TestAPlanEndsWithItsDispatchersLeaseThoughItHearsNoMore(t *testing.T) {
 		}
 	}
 }
+
+func TestAPlanThatFinishesWithNoReadCostsItsStoreNextToNothing(t *testing.T) {
+	for reads, free := range map[int]bool{0: true, 1: false} {
+		a, _ := unanswered(t, time.Hour)
+		a.spent, a.place.Size = make([]time.Duration, 1), 1
+		for range reads {
+			a.step(func(now mono.Time) {
+				a.place.BeginRead(0, func() {})
+				a.place.EndRead(now, 0, time.Millisecond, false)
+			})
+		}
+		a.succeed()
+		a.step(a.returnLocked)
+		pools := a.client.meter.Drain(time.Second).Pools
+		if got := len(pools) == 1 && pools[0].Gates.Stages[0].Seconds == unreadCost.Seconds(); got != free {
+			t.Errorf("after %d reads, the report has %v", reads, pools)
+		}
+	}
+}

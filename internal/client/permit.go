@@ -9,6 +9,9 @@ import (
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
+// unreadCost is what a plan that finished with no read has cost its store, whatever turn it held. Zero would teach the controller nothing.
+const unreadCost = time.Microsecond
+
 // whenAdmitted runs a plan's code. If that needs the dispatcher's leave and does not get it, none of the code runs.
 func (a *attempt) whenAdmitted(whole *scope, plan func(context.Context) error) {
 	if a.admitted != nil {
@@ -48,7 +51,9 @@ func (a *attempt) returnLocked(now mono.Time) {
 	for i, st := range o.Plan.Stages {
 		took := a.spent[i]
 		if st.Kind == choose.Store {
-			took = o.Held(now, i)
+			if took = o.Held(now, i); a.ending == choose.Enhanced && !o.HasRead(i) {
+				took = unreadCost
+			}
 		}
 		if took > 0 {
 			a.client.meter.Work(st.Pool, o.Plan.Name, st.Name, o.Size, took, a.ending == choose.Enhanced)

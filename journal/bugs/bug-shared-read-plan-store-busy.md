@@ -13,3 +13,9 @@
 **Tests:** `TestPlansThatAskForNoTurnLeaveAnIdleStoreOpen`, which was expected to fail. Its plans now say that they finished, as clients do, and it also tries plans that ask for a turn. `TestAPlanThatBeginsToReadKeepsToTheStoresLimit` and `TestPlansThatDoNotReadLeaveTheirTurnsToThoseThatDo` guard the other side.
 
 **Cost:** When such a plan does begin to read, those already admitted can end as `late` and not `store_busy`.
+
+## The controller still priced it out
+
+A tester, which is a model, ran that fix on real processes with a plan whose read is always cached. It got 5% of replies, where it had 0.3% and a plan that reads has 98%. The unused turn was charged as the plan's cost, and a limit that nothing raises is almost no supply.
+
+A plan that finishes with no read now reports a cost of 1 µs at that store. The tester's script then had 98%, and so it did after 10 s with 3% of reads made. `TestAPlanThatFinishesWithNoReadCostsItsStoreNextToNothing` in `internal/client` shows it. An unused turn still lasts until its plan returns.

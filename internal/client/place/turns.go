@@ -133,6 +133,11 @@ func (a *Attempt) endTurn(now mono.Time, stage int) *pb.StoreReads {
 	return news
 }
 
+// HasRead reports whether any read of a stage's store has ended.
+func (a *Attempt) HasRead(stage int) bool {
+	return a.permit.asked && a.permit.reads[stage].held+a.permit.reads[stage].slowest > 0
+}
+
 // Held is how long the plan's turns at a stage's store have lasted, as the dispatcher counts them. It is that stage's cost.
 func (a *Attempt) Held(now mono.Time, stage int) time.Duration {
 	if !a.permit.asked {
