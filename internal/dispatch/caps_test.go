@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/knownbug"
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/control/fanout"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -93,4 +94,12 @@ func TestAJobThatItsGateMayYetStartCountsAgainstTheCapUntilItsDeadline(t *testin
 			t.Errorf("%s: after the cutoff, %d calls are open", name, quota.open)
 		}
 	}
+}
+
+func TestACallThatOutlastsItsDeadlineStillCountsAgainstTheCap(t *testing.T) {
+	r, quota := newRig(t), &calls{left: 1}
+	r.cfg.Quota = quota
+	r.sendDrawing(1, 10)
+	r.wait(time.Second)
+	knownbug.Shows(t, quota.open == 0, "a gate does not say when the handler of a job that was given up returns")
 }
