@@ -514,7 +514,7 @@ def share(agent, options, troubled):
         return (f.integer(), f.text())[1]
 
     async def main(library, trouble, fill, wait=asyncio.shield):
-        servers, tasks = iter([options, troubled(trouble)]), []
+        servers, tasks = iter([options, troubled(trouble) if isinstance(trouble, str) else trouble]), []
         store = ebb.redis.store("features", lambda: library.Redis(**next(servers)))
 
         async def plan():
@@ -637,6 +637,17 @@ def test_a_baseline_that_joins_a_scan_gets_all_of_it(agent, meanwhile, options, 
 
     meanwhile(lambda: (agent.accept(), agent.start_plan(max_wait=0.001), agent.expect(_wire.RETURN)))
     assert set(asyncio.run(main())) == members
+
+
+@pytest.mark.parametrize("registered", [False, True])
+def test_shared_work_runs_a_script_that_only_baselines_server_has(share, options, cluster, registered):
+    text = f"return 'registered: {registered}'"
+    with redis.Redis(**options) as primary:
+        sha = primary.script_load(text)
+    fill = (lambda s: s.register_script(text)()) if registered else lambda s: s.evalsha(sha, 0)
+    assert share(redis.asyncio, cluster, fill)[0] == f"registered: {registered}".encode()
+    with redis.Redis(**cluster) as for_plans:
+        assert for_plans.script_exists(sha) == [registered]
 
 
 @pytest.mark.xfail(

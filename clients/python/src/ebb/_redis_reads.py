@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager, nullcontext, suppress
 from contextvars import ContextVar
 from typing import Any
-from weakref import WeakKeyDictionary
+from weakref import WeakKeyDictionary, WeakValueDictionary
 
 from . import aio
 from ._hand import in_hand
@@ -24,6 +24,17 @@ in_read: ContextVar[Contact | None] = ContextVar("ebb_in_redis_read", default=No
 
 # A command that got NOSCRIPT stays an unfinished step, until the plan runs that script with those keys and arguments.
 _owed: WeakKeyDictionary[Scope, dict[tuple[bytes, ...], list[int]]] = WeakKeyDictionary()
+
+_self_loading: WeakValueDictionary[bytes, Any] = WeakValueDictionary()  # redis-py's scripts, by hash
+
+
+def noting_scripts(register_script: Method) -> Method:
+    def register(*args: object, **options: object) -> object:
+        script = register_script(*args, **options)
+        _self_loading[script.sha.encode()] = script
+        return script
+
+    return register
 
 
 def as_read(store: str, round_trip: Method, fallback: Fallback | None = None) -> Method:
@@ -96,7 +107,10 @@ class _Trip:
             if type(error).__name__ != "NoScriptError" or not (script := _invocation(self._args)):
                 failed(error)
                 raise
-            self._no_script = error
+            if again and scope.may_serve_baseline() and script[0] not in _self_loading:
+                self.again = again  # Baseline's server may have it, and the caller may have no way to load it.
+            else:
+                self._no_script = error
             owed.setdefault(script, []).append(scope.begin())
             return
         finally:

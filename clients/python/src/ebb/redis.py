@@ -8,7 +8,7 @@ from typing import Any, Protocol, TypeVar, cast
 from . import _redis_pools
 from ._plan import current
 from ._redis_again import Again, is_scan
-from ._redis_reads import Method, as_async_read, as_read, in_read
+from ._redis_reads import Method, as_async_read, as_read, in_read, noting_scripts
 from ._redis_scans import Scans
 
 __all__ = ["store"]
@@ -80,6 +80,8 @@ def store(name: str, connect: Callable[[], R]) -> R:
         methods["_execute_pipeline_by_slot"] = own("_execute_pipeline_by_slot")  # as for mget_nonatomic
     methods |= {method: modules(method) for method in ("json", "ts", "ft") if hasattr(client, method)}
     methods |= {m: _for_baseline_alone(m, getattr(client, m)) for m in _OWN_CONNECTIONS if hasattr(client, m)}
+    if register_script := getattr(client, "register_script", None):
+        methods["register_script"] = noting_scripts(register_script)
     vars(client).update(methods)
     _close_together(client, for_plans, is_async)
     return client
