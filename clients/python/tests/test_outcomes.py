@@ -479,6 +479,18 @@ def test_a_file_that_is_closed_is_unlocked_whoever_else_has_its_descriptor(spool
             assert again.claim()
 
 
+def test_a_file_that_stays_leaves_room_for_later_first_values(spool, monkeypatch):
+    monkeypatch.setattr(_leftovers, "_MOST_KNOWN", 3)
+    leftovers = _leftovers.Leftovers(_folder.Folder())
+    save(spool / "1-f.outcomes", ["foreign"])
+    save(spool / "2-f.outcomes", range(3))
+    leftovers.learn()
+    (spool / "2-f.outcomes").unlink()
+    save(spool / "3-f.outcomes", ["t"])
+    leftovers.send(lambda _: False)
+    assert leftovers.first_value(_outcome.make("t", 2, None)).value == b"1"
+
+
 def test_the_spool_files_of_0_4_are_sent_whole(ledger, spool):
     shutil.copytree(Path(__file__).parents[2] / "testdata/spool-0.4", spool, dirs_exist_ok=True)
     recorder = Outcomes(ledger.url)

@@ -88,8 +88,11 @@ class Leftovers:
                     self._learn_file(file)
 
     def _forget_all_but(self, paths: list[str]) -> None:
-        self._learned = {path: self._learned[path] for path in paths if path in self._learned}
-        if not self._learned:
+        kept = {path: self._learned[path] for path in paths if path in self._learned}
+        if len(kept) < len(self._learned) and len(self._earliest) >= _MOST_KNOWN:
+            kept = {}  # Or one file that stays would keep the room that the others have taken.
+        self._learned = kept
+        if not kept:
             self._earliest = {}
 
     def _learn_file(self, file: File) -> None:

@@ -152,7 +152,9 @@ final class Leftovers {
 
   private List<Path> filesToSend() {
     List<Path> paths = files();
-    learned.keySet().retainAll(Set.copyOf(paths));
+    if (learned.keySet().retainAll(Set.copyOf(paths)) && earliest.size() >= Outcomes.MOST_WAITING) {
+      learned.clear(); // Or one file that stays would keep the room that the others have taken.
+    }
     if (learned.isEmpty()) {
       earliest.clear();
     }

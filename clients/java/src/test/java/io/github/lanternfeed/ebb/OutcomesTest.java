@@ -200,6 +200,17 @@ final class OutcomesTest {
     check(leftovers.firstValue(later).json(), one("t"));
   }
 
+  void testAFileThatStaysLeavesRoomForLaterFirstValues() throws Exception {
+    Leftovers leftovers = new Leftovers(new SpoolFolder(folder, true), batch -> false);
+    leave("1-a.outcomes", one("foreign"));
+    save("2-a.outcomes", Outcomes.MOST_WAITING);
+    leftovers.learn();
+    Files.delete(folder.resolve("2-a.outcomes"));
+    leave("3-a.outcomes", one("t"));
+    leftovers.sendAll();
+    check(leftovers.firstValue(Outcome.of("t", "", 2)).json(), one("t"));
+  }
+
   void testReadingSavedValuesIsNoStall() throws Exception {
     save("1-a.outcomes", 1);
     CompletableFuture<Boolean> answer = new CompletableFuture<>();
