@@ -20,6 +20,7 @@ import (
 
 	"github.com/lanternfeed/ebb/ebbhttp"
 	"github.com/lanternfeed/ebb/gate"
+	"github.com/lanternfeed/ebb/internal/host/admission"
 	"github.com/lanternfeed/ebb/internal/wire/lanewire"
 	"github.com/lanternfeed/ebb/transport"
 )
@@ -31,6 +32,8 @@ const mostConnections = 64
 type grpcBackend struct {
 	health string
 	dial   func() (*grpc.ClientConn, error)
+	// slots, if not nil, hears of refusals.
+	slots *admission.Slots
 
 	mu     sync.Mutex
 	conns  []*grpc.ClientConn // nil until used
@@ -38,10 +41,10 @@ type grpcBackend struct {
 	closed bool
 }
 
-func newGRPCBackend(via transport.Config, addr, health string, slots int) *grpcBackend {
-	n := min(max(slots, 1), mostConnections)
+func newGRPCBackend(via transport.Config, addr, health string, size int, slots *admission.Slots) *grpcBackend {
+	n := min(max(size, 1), mostConnections)
 	return &grpcBackend{
-		health: health, dial: func() (*grpc.ClientConn, error) { return via.BackendGRPCClient(addr, withCallersUserAgents) },
+		slots: slots, health: health, dial: func() (*grpc.ClientConn, error) { return via.BackendGRPCClient(addr, withCallersUserAgents) },
 		conns: make([]*grpc.ClientConn, n), spread: spread{lines: make([]line, n)},
 	}
 }
@@ -57,6 +60,9 @@ func (b *grpcBackend) use(timed bool, call func(*grpc.ClientConn) error) error {
 		if err = call(conn); err == nil && timed {
 			took = time.Since(began)
 		}
+	}
+	if status.Code(err) == codes.ResourceExhausted { // Unavailable is also what a backend that is down gives.
+		b.slots.NoteRefusal()
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()

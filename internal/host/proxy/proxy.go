@@ -125,7 +125,7 @@ func newBackend(cfg Config, slots *admission.Slots) (b backend, addr string, err
 		case "http":
 			return newHTTPBackend(via, u.Host, cfg.Health, slots), u.Host, nil
 		case "grpc":
-			return newGRPCBackend(via, u.Host, cfg.Health, cfg.Gate.Slots), u.Host, nil
+			return newGRPCBackend(via, u.Host, cfg.Health, cfg.Gate.Slots, slots), u.Host, nil
 		}
 	}
 	return nil, "", fmt.Errorf("backend %q: want http://HOST:PORT or grpc://HOST:PORT", cfg.Backend)

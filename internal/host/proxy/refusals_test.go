@@ -13,8 +13,14 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/lanternfeed/ebb/gate"
 	"github.com/lanternfeed/ebb/internal/base/knownbug"
+	"github.com/lanternfeed/ebb/internal/host/admission"
+	"github.com/lanternfeed/ebb/transport"
 )
 
 // refusing is a proxy before a backend that takes two calls at once, and answers 503 past that.
@@ -210,6 +216,29 @@ func TestAStreamThatHasPausedStillCountsTowardAFullBackend(t *testing.T) {
 	eventually(t, "another pause", func() bool { return s.baseline.calls.Working() == 0 })
 	resp.Body.Close()
 	eventually(t, "the stream's slot", func() bool { return !mustWait() })
+}
+
+func TestARefusedGRPCCallOfEbbsShowsThatIdleStreamsMayKeepTheirSlots(t *testing.T) {
+	t.Parallel()
+	slots := admission.New(2, nil)
+	b := newGRPCBackend(transport.Config{}, "127.0.0.1:1", "", 2, slots)
+	defer b.close()
+	slots.Baseline().Rest()
+	first, _ := slots.Extra(t.Context())
+	defer first()
+	second, _ := slots.Extra(t.Context())
+	slots.Trial()() // The server seems to have run a third.
+	second()
+	mustWait := func() bool {
+		call := slots.Baseline()
+		defer call.End()
+		return call.MustWait()
+	}
+	before := mustWait()
+	_ = b.use(false, func(*grpc.ClientConn) error { return status.Error(codes.ResourceExhausted, "full") })
+	if after := mustWait(); before || !after {
+		t.Errorf("a call is held before the refusal: %t, and after it: %t", before, after)
+	}
 }
 
 func TestTheConnectionOfAHeldCallDoesNotLookIdle(t *testing.T) {
