@@ -27,4 +27,7 @@
 | 0.5 | The same, with `GET` | 0 | 3,424 |
 
 So with default settings this service gets under a hundredth of the plans that it got. The case wants 20, and the run with 16 could not test.
+To serve a third of these plans takes ten holds at once, where baseline averages under two calls. A caller with ten threads, or a limit of ten, sends the same requests until those holds fail or delay some.
+So no rule for default settings is safe for both, and only `allow_slower_p99` says which it is. That is by reasoning, and [the rules that were tried](bug-held-replies-get-requests-shed.md) all did harm.
+
 `bench/cases/check` leaves it out. It takes 100 s, and a stall of 200 ms would fill the backend with no extra work.
