@@ -93,7 +93,9 @@ func (h *http2Pair) settle(s *stream, v verdict) {
 	if s.state == gone {
 		return
 	}
-	h.changed.Broadcast()
+	if h.changed.Broadcast(); s.heard == whole && s.call.isGRPC() {
+		h.retireIfEnding()
+	}
 	if s.verdict = v; v.enhanced == nil {
 		s.state = passing
 		if i := slices.IndexFunc(s.queue, isReset); i >= 0 && !s.answered {
@@ -132,7 +134,8 @@ func (h *http2Pair) enhance(s *stream) {
 func appendFields(fields []hpack.HeaderField, header http.Header) []hpack.HeaderField {
 	for name, values := range header {
 		for _, value := range values {
-			fields = append(fields, hpack.HeaderField{Name: strings.ToLower(name), Value: value})
+			// HTTP/1 drops the blanks around a value, and HTTP/2 forbids them.
+			fields = append(fields, hpack.HeaderField{Name: strings.ToLower(name), Value: strings.Trim(value, " \t")})
 		}
 	}
 	return fields
