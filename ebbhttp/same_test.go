@@ -23,9 +23,7 @@ var handlers = map[string]http.HandlerFunc{
 		_, server := r.Context().Value(http.ServerContextKey).(*http.Server)
 		w.Header().Set("Saw", fmt.Sprintln(host, err, r.Method, r.Proto, r.Host, r.RequestURI, r.Header, r.ContentLength, r.TransferEncoding, string(body), r.Trailer, local, server))
 	},
-	"control": func(w http.ResponseWriter, r *http.Request) {
-		// net/http's own server panics on a connection whose full-duplex handler has left the body unread.
-		_, _ = io.Copy(io.Discard, r.Body)
+	"control": func(w http.ResponseWriter, _ *http.Request) {
 		c, later := http.NewResponseController(w), time.Now().Add(time.Hour)
 		_, notifies := w.(interface{ CloseNotify() <-chan bool })
 		w.Header().Set("Saw", fmt.Sprint(c.SetReadDeadline(later), c.SetWriteDeadline(later), c.EnableFullDuplex(), notifies))
@@ -123,6 +121,8 @@ func observe(ctx context.Context, client *http.Client, url string, shape func(*h
 func TestHandlersAndClientsActAsUnderNetHTTP(t *testing.T) {
 	for name, handler := range handlers {
 		plain := httptest.NewServer(handler)
+		// net/http's own server panics if it keeps a connection whose full-duplex handler has left the body unread.
+		plain.Config.SetKeepAlivesEnabled(name != "control")
 		for method, shape := range requests {
 			want := observe(t.Context(), plain.Client(), plain.URL, shape)
 			res, _ := runAsPlan(t, handler, func(ctx context.Context) (string, error) { return observe(ctx, model, plain.URL, shape), nil })

@@ -89,7 +89,7 @@ Each row is as it was found. [The next section](#the-mending) says how the marke
 | `TestALedgerThatIsMadeAnewTakesItsOwnBackupsEstimates` | **Since mended.** Its last check is reversed. A young ledger had to keep its own proof of harm, and must now give it up for the backup's estimates, which [may acquit no plan](bugs/bug-ledger-restore-lifts-withdrawal.md). That protects a withdrawal that was made, but not a proof that no controller has yet acted on. |
 | `TestTokensAreShortURLSafeAndExact` | The default token may have 168, 196 and 631 characters, where it had 96, 112 and 594. The old limits hold only for plain tokens. That is [a stated cost of encryption](bugs/bug-token-reveals-its-request.md). |
 | The ledger's helper `bare.read` | **Since mended.** A scan had to give exactly the rows that the ledger counts. It may now give as many more as it says that it [added as notices](bugs/bug-restore-after-prune-loses-requests.md), so the helper cannot see it add too many. |
-| `TestHandlersAndClientsActAsUnderNetHTTP` | Its full-duplex handler now reads the body first, so one that leaves it unread is no longer compared. The reason is fair: [net/http's own server panics there](bugs/bug-test-server-panics-on-unread-body.md). |
+| `TestHandlersAndClientsActAsUnderNetHTTP` | Its full-duplex handler now reads the body first, so one that leaves it unread is no longer compared. The reason is fair: [net/http's own server panics there](bugs/bug-test-server-panics-on-unread-body.md). **Since mended.** |
 | `bench/cases/holds-get-other-posts-refused` | **Since mended in part.** It sets `allow_slower_p99` and a cutoff of 450 ms, so it no longer tests default settings, and it has no control with `GET`. The load, the backend's limit and the thresholds are the tester's. It is as strict for its bug: at 8d8512fb it failed 534 of 12,000 calls. At 571a38d3 it failed none, and 3,806 were enhanced. |
 | `bench/cases/one-pause-starves-agents-client` | **Since mended in part.** It sets `allow_slower_p99` and a cutoff of 340 ms, so it no longer tests default settings, under which the tester's case needed half of the replies enhanced. Its plan also calls over HTTP, where that one used gRPC. The load, the pause and the thresholds are the same. It is as strict for its bug: 60% were `starved` at 8d8512fb, where 30% may be, and none at 571a38d3. `bench/cases/check` runs neither case. |
 | `TestOnlyADyingZonesWindowsThatContainItsCrashBreak` | **Since mended.** It was to excuse only the dying zone's windows that contain the crash. It also excuses the whole fleet's single seconds that do, and that was added [after six schedules failed there](latency-of-a-zone-that-dies.md), by 1.01 to 1.21%. Those seconds have no bound, so harm of any size in them passes unless another window shows it. The other zones' windows and the fleet's longer ones must hold. It stops at one pair if that holds, where the standard is three. |

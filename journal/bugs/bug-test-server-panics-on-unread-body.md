@@ -6,4 +6,4 @@
 
 **Cause:** They came from the plain net/http server that `TestHandlersAndClientsActAsUnderNetHTTP` compares with, which runs none of Ebb. One handler turned on full duplex and left its body unread. The server then panicked as it looked for the next request.
 
-**Fix:** That handler reads its body, and the test no longer closes idle connections to hide the loss. Twenty runs logged no panic. No baseline was at risk.
+**Fix:** The plain server keeps no connection for that handler, which still leaves its body unread. Twenty runs logged no panic. No baseline was at risk.
