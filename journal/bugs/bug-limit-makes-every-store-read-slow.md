@@ -4,12 +4,12 @@
 
 **How it showed:** On real processes, with Redis, reads of 3 ms and a baseline of 40 ms, `ebb limit 20%` left 0.7 enhanced replies a second of 179. A limit of 50% left 35.
 
-**Cause:** The limit also scales how long a read may take, here from 9.2 to 1.9 ms. That is less than a read takes at an idle store, so every read was slow and the window fell to its least.
+**Cause:** A limit on all work also scaled how long a read may take, here from 9.2 to 1.9 ms. That is less than a read takes at an idle store, so every read was slow and the window fell to its least.
 
-**Fix:** The limit scales only the time beyond the quickest read of the last 3 s. With no limit nothing changes. The same run then had 23 and 72 replies a second, of 131 on a busier machine.
+**Fix:** That limit works through the price alone, as those on plans and zones do. This is safe since [the leader remembers full windows](bug-small-limit-on-store-is-passed.md). The same run then had 42 and 99 replies a second, of 212.
 
-**Considered:** Limits on a plan or a zone work [through the price alone](bug-store-ignores-plan-and-zone-limits.md), and this one could too. But a window that meets no slow read grows past what the store could serve, and the limit would be a share of that.
+**A wrong first try** scaled only the time beyond the quickest recent read. That gave 23 and 72 of 131. But another tester made one read in ten return at once, and 7 of 300 were left. That case now has 35 of 214.
 
-**Test:** `TestALimitShortensOnlyTheWaitThatAReadMayHave`.
+**Tests:** `TestALimitMakesNoReadSlow`, and `TestASmallLimitHoldsOnAStoreWhoseReadsNoLongerWait` for the limit itself.
 
-**Cost:** A queue that stands for 3 s counts as part of the read, so the limit then acts less on the window and only on the price. No read may take longer than with no limit.
+**Cost:** A limit no longer makes windows more wary of delay. They allow as much as with no limit.

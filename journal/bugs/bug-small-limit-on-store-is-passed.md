@@ -8,7 +8,7 @@
 
 **Fix:** The leader keeps the time of reads from when windows were last full: when a plan was refused, or they had grown. It is saved for a successor. The case then had 10 and 16 reads a second, on crowded cores.
 
-**Considered:** Taking a slow read for a full window's would need no memory, but would leave almost nothing of a quick store that was never full. Shortening slow reads, as a limit on all work does, would shrink the windows of other plans and zones.
+**Considered:** Taking a slow read for a full window's would need no memory, but would leave almost nothing of a quick store that was never full. Shortening slow reads, [as a limit on all work did](bug-limit-makes-every-store-read-slow.md), would shrink the windows of other plans and zones.
 
 **Test:** `TestASmallLimitHoldsOnAStoreWhoseReadsNoLongerWait`.
 

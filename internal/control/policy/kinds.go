@@ -10,7 +10,7 @@ func (b *Brain) writeKinds(t *pb.Terms) {
 	for i, on := range b.pools {
 		if on.Store {
 			t.Pools[i].SlowReadUs = b.slowRead(on).Microseconds()
-			t.Pools[i].SlowLoneReadUs = b.slowReadFor(on, b.storeNeed(on.Name).Span).Microseconds()
+			t.Pools[i].SlowLoneReadUs = on.slowReadFor(b.storeNeed(on.Name).Span).Microseconds()
 		}
 		for j, p := range b.plans {
 			for k, configured := range p.Stages {

@@ -115,7 +115,15 @@ func TestALimitOnAStoreIsAShareOfWhatFullWindowsWouldServe(t *testing.T) {
 
 func TestASmallLimitHoldsOnAStoreWhoseReadsNoLongerWait(t *testing.T) {
 	const workers, read, limit = 2, 2 * time.Millisecond, 0.05
-	for name, refused := range map[string]uint64{"after full load": 10, "after chance bursts": 0} {
+	ofPlan := func(w *world) { w.brain.SetLimits(w.now, Limits{Plans: map[string]float64{"wide": limit}}) }
+	for name, c := range map[string]struct {
+		set     func(*world)
+		refused uint64
+	}{
+		"after full load":     {ofPlan, 10},
+		"after chance bursts": {ofPlan, 0},
+		"on all work":         {func(w *world) { w.brain.SetLimit(w.now, limit) }, 10},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t, onAStore)
@@ -133,14 +141,13 @@ func TestASmallLimitHoldsOnAStoreWhoseReadsNoLongerWait(t *testing.T) {
 				}
 				return used
 			}
-			limits := Limits{Plans: map[string]float64{"wide": limit}}
-			w.brain.SetLimits(w.now, limits)
+			c.set(w)
 			run(10, workers, read, 10)
-			run(10, 2*workers, 2*read, refused)
+			run(10, 2*workers, 2*read, c.refused)
 			run(20, 2*workers, read, 0)
 			w.within("its share", run(40, 2*workers, read, 0), 0.6*limit, 1.3*limit)
 			w.brain = New(w.cfg, w.saved, w.now, 2)
-			w.brain.SetLimits(w.now, limits)
+			c.set(w)
 			run(20, 2*workers, read, 0)
 			w.within("its share under a new leader", run(40, 2*workers, read, 0), 0.6*limit, 1.3*limit)
 			run(10, 2*workers, read, 10)

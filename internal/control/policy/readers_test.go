@@ -57,13 +57,11 @@ func TestAStoreProtectsAQuickReaderWhoseRequestsAreExcluded(t *testing.T) {
 	}
 }
 
-func TestALimitShortensOnlyTheWaitThatAReadMayHave(t *testing.T) {
+func TestALimitMakesNoReadSlow(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, onAStore)
 	w.rate = 600
-	whole := w.runReaders(6*time.Second, 2*time.Millisecond, 1)
-	w.brain.SetLimit(w.now, 0.2)
-	want := 2 + 0.2*(whole-2)
-	w.within("a slow read, where reads take 2 ms", w.runReaders(time.Second, 2*time.Millisecond, 1), 0.9*want, 1.1*want)
-	w.within("one where they take too long for no limit", w.runReaders(6*time.Second, 16*time.Millisecond, 1), 4.1, 6)
+	w.brain.SetLimit(w.now, 0.05)
+	w.runReaders(6*time.Second, 2*time.Millisecond, 1)
+	w.within("a slow read, after a small one", w.runReaders(step, time.Millisecond/10, 1), 4.1, 6)
 }

@@ -214,7 +214,7 @@ func (p *pool) spare(r *resource) float64 {
 func (p *pool) booking(limit float64) float64 {
 	booking := p.share * overbookReserved
 	switch {
-	case p.Store: // Its share and the limit also shorten how long a read may take.
+	case p.Store: // Its share also shortens how long a read may take.
 		booking = p.share * overbookStore
 	case p.Opportunistic:
 		booking = p.share * overbookOpportunistic

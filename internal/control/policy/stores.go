@@ -26,7 +26,7 @@ type storeState struct {
 	reads                                     []*pb.Sketch // of the last steps
 
 	// Of those reads:
-	quickest, median, p99 time.Duration
+	median, p99 time.Duration
 	// fullRead is how long reads took when the windows were last full, and fullLimit their mean limit then.
 	fullRead  time.Duration
 	fullLimit float64
@@ -71,18 +71,14 @@ func (s *storeState) learn(elapsed time.Duration, r *pb.StoreReport) {
 	for _, step := range s.reads {
 		reads.MergeProto(step)
 	}
-	s.quickest, s.median, s.p99 = reads.Quantile(0), reads.Quantile(0.5), reads.Quantile(0.99)
+	s.median, s.p99 = reads.Quantile(0.5), reads.Quantile(0.99)
 }
 
 // slowRead is how long a read of a store may take before its windows shrink.
-func (b *Brain) slowRead(p *pool) time.Duration { return b.slowReadFor(p, b.storeNeed(p.Name).PerTrip) }
+func (b *Brain) slowRead(p *pool) time.Duration { return p.slowReadFor(b.storeNeed(p.Name).PerTrip) }
 
-// slowReadFor lets an operator's limit shorten only the time beyond the quickest read. That read did not wait, so less work would not shorten it.
-func (b *Brain) slowReadFor(p *pool, span time.Duration) time.Duration {
-	d := &p.store.distance
-	whole := d.SlowRead(span, 1)
-	unqueued := min(max(p.store.quickest, d.SlowRead(span, 0)), whole)
-	slow := min(d.SlowRead(span, p.share), whole-time.Duration((1-b.allowed())*float64(whole-unqueued)))
+func (p *pool) slowReadFor(span time.Duration) time.Duration {
+	slow := p.store.distance.SlowRead(span, p.share)
 	return max(min(slow, cmp.Or(p.MaxDelay, slow)), time.Microsecond)
 }
 
