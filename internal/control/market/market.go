@@ -16,6 +16,8 @@ import (
 // Offer is one sampled request.
 type Offer struct {
 	choose.Input
+	// From is its zone.
+	From string
 	// Weight is the number of requests that it stands for.
 	Weight float64
 	Cohort uint16

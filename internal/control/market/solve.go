@@ -110,7 +110,7 @@ func (m *Market) mostCoverage(plans uint16, segment int) (most float64) {
 	}
 	for _, z := range m.zones {
 		all := z.scratch()
-		all.own, all.perShare = own, ratio(1, m.segments[segment].share)
+		all.sample(own, nil, 1)
 		for pool, tiers := range z.tiers {
 			if tiers != nil {
 				all.prices[pool], all.tiers[pool] = z.cheapest[pool], nil

@@ -8,6 +8,8 @@ const (
 	Round = shardTiers * sampleParts
 	// Zones divide the sample into as many as sampleParts parts of at least leastPart, so three cost no more to price than one.
 	sampleParts, leastPart = 3, 256
+	// leastOwn is the fewest offers that tell a zone's own mix.
+	leastOwn = 100
 	// One request counts for at most wildRatio times the sample's 99th percentile, in size and
 	// in value, and its value for at most wildValue times the median.
 	wildRatio, wildValue = 4, 100
@@ -44,8 +46,8 @@ const (
 	// Curves rest on smaller samples.
 	tolerance, curveTolerance = 0.015, 0.045
 	maxSweeps                 = 8
-	// A stage with two pools is split between them while their prices are within
-	// tieBand of each other, as gates would split it.
+	// A stage with two pools moves from one to the other as the gap between their prices
+	// changes by tieBand of their sum.
 	tieBand = 0.15
 	// Shards are priced exactly at shardLevels levels of headroom, and interpolated
 	// between. The sample is spread over shardTiers quantiles of their prices.

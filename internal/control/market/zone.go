@@ -12,6 +12,8 @@ import (
 type Zone struct {
 	Name string
 	Rate float64 // requests a second
+	// Limited says that an operator has cut its supply, so that demand should sooner fall short of that than pass it.
+	Limited bool
 	// In the order of the terms' pools:
 	Pools  []float64 // CPU-milliseconds a second
 	Shards [][]Shard
@@ -37,6 +39,10 @@ type Limits struct {
 	Coverage []float64
 	// Overruns is how much more of its pools each plan takes than its costs say, as a share of those.
 	Overruns [choose.MaxPlans]float64
+	// Shared is the set of pools of which the zones have only a part.
+	Shared uint16
+	// OwnMix prices each zone for its own offers, if it has enough. Otherwise all zones are taken to have the same mix.
+	OwnMix bool
 	// LiveFirst keeps dark plans to what live ones leave.
 	LiveFirst bool
 	// Fair gives equal parts of what is scarce to plans that are never offered together.
@@ -51,6 +57,8 @@ type zone struct {
 	// own is its part of the sample, in which a bid stands for perShare times its share in requests a second.
 	own      []*bid
 	perShare float64
+	// few is a limited zone's own offers, if they are too few to be its part. Prices must hold for them too.
+	few []*bid
 	// wins is the requests a second that win each plan at the latest prices, by segment.
 	wins [][choose.MaxPlans]float64
 
@@ -93,6 +101,11 @@ type demand struct {
 func (m *Market) enter(zones []Zone) {
 	old, parts := m.zones, max(min(len(zones), sampleParts, len(m.bids)/leastPart), 1)
 	m.zones = nil
+	from := map[string][]*bid{}
+	for i := 0; i < len(m.bids) && m.limits.OwnMix && len(zones) > 1; i++ {
+		b := &m.bids[i]
+		from[b.offer.From] = append(from[b.offer.From], b)
+	}
 	for n, supply := range zones {
 		z := &zone{Market: m, Zone: supply, wins: make([][choose.MaxPlans]float64, len(m.segments))}
 		z.Pools, z.Shards = slices.Clone(z.Pools), slices.Clone(z.Shards)
@@ -102,12 +115,27 @@ func (m *Market) enter(zones []Zone) {
 		if i := slices.IndexFunc(old, func(o *zone) bool { return o.Name == z.Name }); len(old) > 0 {
 			z.quotes = old[max(i, 0)].quotes
 		}
-		var share float64
-		for i := n % parts; i < len(m.bids); i += parts {
-			z.own, share = append(z.own, &m.bids[i]), share+m.bids[i].share
+		if z.own = from[z.Name]; len(z.own) < leastOwn {
+			if z.Limited {
+				z.few = z.own
+			}
+			z.own = nil
+			for i := n % parts; i < len(m.bids); i += parts {
+				z.own = append(z.own, &m.bids[i])
+			}
 		}
-		z.perShare, m.zones = ratio(z.Rate, share), append(m.zones, z)
+		z.sample(z.own, z.few, z.Rate)
+		m.zones = append(m.zones, z)
 	}
+}
+
+// sample has some bids stand for so many requests a second.
+func (z *zone) sample(own, few []*bid, rate float64) {
+	var share float64
+	for _, b := range own {
+		share += b.share
+	}
+	z.own, z.few, z.perShare = own, few, ratio(rate, share)
 }
 
 // Zones returns what the zones were last solved for.
@@ -178,6 +206,14 @@ func (z *zone) demand(stride int) (d demand) {
 			d.attempts[p] += z.wins[s][p] * z.segments[s].attempted[p]
 		}
 	}
+	if len(z.few) > 0 {
+		alone := z.scratch()
+		alone.sample(z.few, nil, z.Rate)
+		its := alone.demand(1)
+		for p := range z.terms.Plans {
+			d.units[p], d.asked[p] = max(d.units[p], its.units[p]), max(d.asked[p], its.asked[p])
+		}
+	}
 	return d
 }
 
@@ -193,25 +229,50 @@ func (z *zone) poolLoad(units *[choose.MaxPlans]float64, pool int) (load float64
 		for _, u := range uses {
 			switch pool {
 			case u.Pool:
-				load += units[p] * u.CostMs * z.firstPoolShare(u)
+				first, _ := z.split(u)
+				load += units[p] * u.CostMs * first
 			case u.Or:
-				load += units[p] * u.CostMs * (1 - z.firstPoolShare(u))
+				_, second := z.split(u)
+				load += units[p] * u.CostMs * second
 			}
 		}
 	}
 	return load
 }
 
-// firstPoolShare is the part of a stage that runs on its own pool and not on its other one.
-func (z *zone) firstPoolShare(u choose.Use) float64 {
+// split returns the parts of a stage that count against its own pool and its other one.
+func (z *zone) split(u choose.Use) (first, second float64) {
 	own, other := z.prices[u.Pool], z.prices[u.Or]
 	switch {
 	case u.Or == u.Pool || math.IsInf(other, 1):
-		return 1
+		return 1, 0
 	case math.IsInf(own, 1):
-		return 0
+		return 0, 1
 	}
 	// The added term keeps the split continuous where both pools are free.
-	band := tieBand * (own + other + 0.02*z.scale(u.CostMs))
-	return min(max(0.5+(other-own)/band, 0), 1)
+	lead := (other - own) / (tieBand * (own + other + 0.02*z.scale(u.CostMs)))
+	part := func(x float64) float64 { return min(max(x, 0), 1) }
+	switch {
+	case z.limits.Shared&(1<<u.Pool|1<<u.Or) == 0: // See journal/bugs/bug-or-stage-takes-others-share.md.
+		return part(0.5 + lead), 1 - part(0.5+lead)
+	case lead == 0: // Both are free, and the stage starts on its own pool.
+		return max(z.shareNearTie(u.Pool, u.Or), 0.5), 0.5
+	}
+	return part(z.shareNearTie(u.Pool, u.Or) + lead), part(z.shareNearTie(u.Or, u.Pool) - lead)
+}
+
+// shareNearTie is a pool's part of a stage while it is only just cheaper than the stage's other pool.
+//
+// Dispatchers send all of a stage to the cheaper pool, and do not stop at the service's part of it. What that pool cannot take goes to the
+// other, but never from replicas to reserved hosts. So those are filled only by a price that is lower than the replicas'.
+func (z *zone) shareNearTie(pool, other int) float64 {
+	switch reserved := z.terms.Pools[pool].Reserved; {
+	case z.limits.Shared&(1<<pool) != 0:
+		return 1
+	case reserved == z.terms.Pools[other].Reserved:
+		return 0.5
+	case reserved:
+		return 0
+	}
+	return 1
 }

@@ -146,7 +146,7 @@ func (t *clientTally) makeRoomFor(e *pb.EndpointReport) {
 }
 
 func soundOffer(o *pb.Offer) bool {
-	return amount(float64(o.Weight)) > 0 && finite(o.Size) && len(o.Endpoint) <= MaxName && len(o.Segment) <= MaxName &&
+	return amount(float64(o.Weight)) > 0 && finite(o.Size) && max(len(o.Endpoint), len(o.Segment), len(o.Zone)) <= MaxName &&
 		len(o.Plans) <= choose.MaxPlans && feature.Sound(o.Features) &&
 		!slices.ContainsFunc(o.Plans, func(p *pb.OfferedPlan) bool { return len(p.Name) > MaxName || !finite(p.Hint) })
 }

@@ -30,6 +30,9 @@ func Locate(r *pb.ClientReport, zone, cell string) {
 			z.Enhanced = append(z.Enhanced, e)
 		}
 	}
+	for _, o := range r.Offers {
+		o.Zone = zone
+	}
 	r.Zones = []*pb.ZoneReport{z}
 }
 

@@ -59,15 +59,25 @@ func (b *Brain) clear(now mono.Time, whole []float64, limits market.Limits) {
 	if len(b.limits.Plans) > 0 {
 		b.learnSkews(whole)
 	}
+	bound := len(b.portion.Of) > 0 || b.limited() // Otherwise it takes nothing that is another's, and dispatchers sort it out.
+	limits.OwnMix = bound
 	for i, p := range b.plans {
 		if most := b.limitedTo(p); !math.IsInf(most, 1) {
 			limits.Attempts[i], limits.Strict = min(limits.Attempts[i], most), limits.Strict|1<<i
 		}
-		if len(b.portion.Of) > 0 || b.limited() { // Otherwise it takes nothing that is another's, and dispatchers sort it out.
+		if bound {
 			limits.Overruns[i] = p.overrun()
 		}
 	}
+	for i, p := range b.pools {
+		if _, shared := b.portion.Of[Shared{Pool: p.Name}]; shared {
+			limits.Shared |= 1 << i
+		}
+	}
 	zones, lots := b.rationed(whole, b.zoneAllows)
+	for n := range zones {
+		zones[n].Limited = b.limitIn(zones[n].Name) < 1
+	}
 	b.market.Clear(now, zones, limits)
 	if b.unlimited = b.market.Zones(); b.limited() {
 		b.unlimited, _ = b.rationed(whole, b.liftsLimit)

@@ -153,7 +153,7 @@ func (t *traffic) addOffer(now mono.Time, o *pb.Offer) {
 	for len(t.sample) >= t.room || len(t.sample) >= thinSample+round && now.Sub(t.sampledAt[round]) > sampleAge {
 		t.sample, t.sampledAt = t.sample[round:], t.sampledAt[round:]
 	}
-	t.sample = append(t.sample, market.Offer{Input: in, Weight: float64(o.Weight), Cohort: uint16(o.Cohort), Rand: t.random.Uint64()})
+	t.sample = append(t.sample, market.Offer{Input: in, From: shared(o.Zone), Weight: float64(o.Weight), Cohort: uint16(o.Cohort), Rand: t.random.Uint64()})
 	t.sampledAt = append(t.sampledAt, now)
 }
 

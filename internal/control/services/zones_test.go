@@ -92,17 +92,28 @@ func TestAPlansLimitHoldsInTheZoneOrShardThatHasItsTraffic(t *testing.T) {
 	}
 }
 
-// This test is expected to fail. Offers name no zone, so all zones are priced from one sample.
-func TestAZoneIsPricedForItsOwnMixOfRequests(t *testing.T) {
+// unlikeZones returns what two zones ask of one core each, where the second's hints are ten times the first's.
+func unlikeZones(t *testing.T, config string) (poor, rich float64) {
 	slowtest.Sweep(t)
 	t.Parallel()
-	w := newWorld(t, twoServices, "a", "a")
+	w := newWorld(t, config, "a", "a")
 	for i, n := range w.tenants {
 		n.zone, n.rate, n.unit = fmt.Sprint(i), 200, float64(1+9*i)
 		w.reach = append(w.reach, gatesIn(n.zone, n.zone))
 	}
 	w.settle(30 * time.Second)
-	poor, rich := w.tenants[0].attempts*cost.Seconds(), w.tenants[1].attempts*cost.Seconds()
+	return w.tenants[0].attempts * cost.Seconds(), w.tenants[1].attempts * cost.Seconds()
+}
+
+func TestAZoneIsPricedForItsOwnMixOnASharedPool(t *testing.T) {
+	if poor, rich := unlikeZones(t, twoServices); poor < 0.8*rich || rich < 0.8*poor {
+		t.Errorf("of one core each, a zone with low hints asks for %.2f, and one with high hints for %.2f", poor, rich)
+	}
+}
+
+// This test is expected to fail: journal/bugs/bug-zone-limit-rests-on-fleets-mix.md.
+func TestAZoneIsPricedForItsOwnMixOfRequests(t *testing.T) {
+	poor, rich := unlikeZones(t, onePlan)
 	knownbug.Shows(t, poor < rich/2, fmt.Sprintf("of one core each, a zone with low hints asks for %.2f, and one with high hints for %.2f", poor, rich))
 }
 
@@ -227,6 +238,53 @@ func TestAZonesLimitHoldsOnGatesThatStateNoZone(t *testing.T) {
 	}
 	if demand := w.all.Needs()[0].Demand; len(demand) == 0 || slices.ContainsFunc(demand, func(d cells.Want) bool { return d.Place != cells.Place{} }) {
 		t.Errorf("replicas are wanted at %v, where there are no cells", demand)
+	}
+}
+
+func TestAZonesLimitHoldsWhateverItsRequestsAreWorthOrCost(t *testing.T) {
+	for name, differ := range map[string]func(*tenant){
+		"higher hints": func(n *tenant) { n.unit = 3 },
+		"lower hints":  func(n *tenant) { n.unit = 0.3 },
+		"larger":       func(n *tenant) { n.unit, n.prepare = 3, func(in *choose.Input) { in.Size = 3 } },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, onePlan, "a", "a", "a", "a")
+			for i, n := range w.tenants {
+				n.zone, n.cell, n.rate = fmt.Sprint(i), cells.HostName(""), 200
+			}
+			limited := w.tenants[0]
+			differ(limited)
+			w.reach = []cells.Reach{{Serves: []cells.Place{{}}, Cores: cores}}
+			w.scope(limitOf("", "0", 0.2))
+			w.run(15 * time.Second)
+			var used float64
+			limited.end = func(d choose.Decision, r *result) {
+				if d.Plan != nil {
+					used += r.work.Seconds() / 20
+				}
+			}
+			if w.run(20 * time.Second); used < 0.13 || used > 0.26 {
+				t.Errorf("under a limit of 20%%, the zone uses %.2f of its core", used)
+			}
+		})
+	}
+}
+
+func TestAThinZonesLimitHoldsWhateverItsRequestsAreWorth(t *testing.T) {
+	t.Parallel()
+	const thin, others = 20, 1500.0
+	w := newWorld(t, onePlan, "a", "a")
+	for i, n := range w.tenants {
+		n.zone, n.cell, n.rate = fmt.Sprint(i), cells.HostName(""), others
+	}
+	w.tenants[0].rate, w.tenants[0].unit = thin, 10
+	w.reach = []cells.Reach{{Serves: []cells.Place{{}}, Cores: 8 * cores}}
+	w.scope(limitOf("", "0", 0.2))
+	w.run(15 * time.Second)
+	w.run(30 * time.Second)
+	if used := w.tenants[0].attempts * cost.Seconds() / (8 * cores * thin / (thin + others)); used < 0.1 || used > 0.27 {
+		t.Errorf("under a limit of 20%%, the zone uses %.2f of its part", used)
 	}
 }
 
