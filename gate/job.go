@@ -137,8 +137,15 @@ func (j *job) handle(ctx context.Context, call *pb.LaneCall) *pb.LaneReply {
 	return j.g.services.Serve(due{peer.NewContext(ctx, j.from), time.Now().Add(mono.Time(j.FinishBy).Sub(mono.Now()))}, call)
 }
 
-// Yield and SharesCore make a job a lanewire.Yielder.
-func (*job) Yield(ctx context.Context) error { return Yield(ctx) }
+// Yield and SharesCore make a job a lanewire.Yielder. The coding of a call leaves the handler's slices alone, since one that it began would last through the call's wait.
+func (j *job) Yield(ctx context.Context) error {
+	if j.waits.Load() == 0 {
+		return Yield(ctx)
+	}
+	j.giveWay(mono.Now(), 0)
+	j.awaitTurn(ctx)
+	return extra.Interrupted(ctx)
+}
 
 func (j *job) SharesCore() bool { return !j.g.host.Unsliced && j.g.shared.Load() }
 

@@ -19,7 +19,7 @@ func TestAJobsWaitsAreNoPartOfASlice(t *testing.T) {
 		call := func() error {
 			expect("in a call", false)
 			defer expect("after a call has yielded, as it does to encode a large message", false)
-			return Yield(ctx)
+			return jobOf(ctx).Yield(ctx)
 		}
 		g.Waiting(ctx, func() {
 			expect("in Waiting", false)
@@ -31,6 +31,22 @@ func TestAJobsWaitsAreNoPartOfASlice(t *testing.T) {
 		return extra.Track(ctx, call)
 	})
 	c := connect(t, g)
+	c.start(1)
+	c.reply()
+}
+
+func TestAHandlerThatComputesBesideItsOwnCallIsStillTimed(t *testing.T) {
+	c := connect(t, leasedGate(t, func(ctx context.Context) error {
+		j := jobOf(ctx)
+		return extra.Track(ctx, func() error {
+			_ = Yield(ctx) // as another goroutine of the handler would
+			began := j.sliceStart.Load()
+			if _ = j.Yield(ctx); began == 0 || j.sliceStart.Load() != began {
+				t.Errorf("the handler's slice began at %d, and after the call's own yield at %d", began, j.sliceStart.Load())
+			}
+			return nil
+		})
+	}))
 	c.start(1)
 	c.reply()
 }

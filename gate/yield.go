@@ -38,8 +38,15 @@ func Yield(ctx context.Context) error {
 		}
 		return nil
 	}
-	g, now, procs := j.g, mono.Now(), int(j.g.procs.Load())
-	if slice := j.endSlice(now); sched.LongSlice(slice) || now >= mono.Time(g.next.Load()) {
+	now := mono.Now()
+	j.giveWay(now, j.endSlice(now))
+	return j.awaitCore(ctx)
+}
+
+// giveWay lets baseline's threads and calls go first, after a slice of the given length.
+func (j *job) giveWay(now mono.Time, slice time.Duration) {
+	g, procs := j.g, int(j.g.procs.Load())
+	if sched.LongSlice(slice) || now >= mono.Time(g.next.Load()) {
 		g.step(func(now mono.Time) {
 			g.sched.Slice(slice)
 			g.sched.Advance(now)
@@ -66,7 +73,6 @@ func Yield(ctx context.Context) error {
 			g.step(func(mono.Time) { g.sched.Slice(slice) })
 		}
 	}
-	return j.awaitCore(ctx)
 }
 
 // IsExtra reports whether ctx belongs to extra work, in a plan or in a gate.
@@ -101,6 +107,12 @@ var closedChannel = func() chan struct{} {
 
 // awaitCore returns once the job may run or has ended, and begins a slice.
 func (j *job) awaitCore(ctx context.Context) error {
+	j.awaitTurn(ctx)
+	j.beginSlice()
+	return extra.Interrupted(ctx)
+}
+
+func (j *job) awaitTurn(ctx context.Context) {
 	// A wait ends for all of a job's goroutines at once, and each then queues for a processor. So each
 	// looks again when it has one, or the next poll or pause would wait for a slice of them all.
 	for ctx.Err() == nil {
@@ -113,17 +125,11 @@ func (j *job) awaitCore(ctx context.Context) error {
 			break
 		}
 	}
-	j.beginSlice()
-	return extra.Interrupted(ctx)
 }
 
-// beginSlice does nothing while the job waits for a call, since that slice would last as long as the wait.
 func (j *job) beginSlice() {
-	if j.g.host.Unsliced || j.returned.Load() || j.waits.Load() > 0 {
-		return
-	}
-	if j.sliceStart.Store(int64(mono.Now())); j.waits.Load() > 0 { // One began meanwhile.
-		j.sliceStart.Store(0)
+	if !j.g.host.Unsliced && !j.returned.Load() {
+		j.sliceStart.Store(int64(mono.Now()))
 	}
 }
 

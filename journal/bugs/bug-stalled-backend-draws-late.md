@@ -1,6 +1,6 @@
 # A stalled backend behind the proxy runs calls after the cap has forgotten them (open)
 
-**Found by:** A tester, which is a model.
+**Found by:** Two testers, which are models.
 
 **How it shows:** A backend behind `ebb proxy` is paused for 0.7 s during a burst. It then begins 40 calls in 0.9 s, under a cap of 20 a second.
 

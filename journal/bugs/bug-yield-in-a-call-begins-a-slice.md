@@ -6,8 +6,8 @@
 
 **Cause:** The coder yields between pieces, inside the call, and each `Yield` began a slice. The last of those lasted through the wait. A compressed call did the same.
 
-**Fix:** No slice begins while any of the job's waits is open, whoever yields. The tester's script then had 98% enhanced. Nothing else was tried.
+**Fix:** While a call is open, the coder gives way without ending or beginning a slice. The tester's script then had 98% enhanced.
 
-**Test:** `TestAJobsWaitsAreNoPartOfASlice` in `gate` now yields inside each call.
+**What failed:** Beginning no slice during a call, whoever yields. A second tester showed that a handler which scored beside its own `Forward` then kept its whole share, with gaps of 5 ms.
 
-**Cost:** While one goroutine of a handler waits for a call, the slices of its others are not timed.
+**Tests:** `TestAJobsWaitsAreNoPartOfASlice` now yields inside each call, and `TestAHandlerThatComputesBesideItsOwnCallIsStillTimed` guards the other side. Both are in `gate`.
