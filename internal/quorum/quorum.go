@@ -79,6 +79,8 @@ type Config struct {
 	// Expendable lists keys that one node can do without, in an order in which they can go. A node whose
 	// disk stays too full to open its folder deletes them by itself.
 	Expendable []pebble.KeyRange
+	// SalvagesRepeats says that the reader of a damaged folder can be given proposals that its database has already applied.
+	SalvagesRepeats bool
 	// RetainBytes is how much log is kept for nodes that fall behind. A node
 	// further behind gets a snapshot. Zero means 128 MiB, or 1/128 of a disk under 16 GiB.
 	RetainBytes int64

@@ -58,9 +58,9 @@ func (f *folder) fenceIfRetiring(entries []*raftpb.Entry) error {
 }
 
 // RetireFolder marks a stopped node's folder so that no version starts on it again, and then calls read with all that
-// its log holds. The database may be damaged. If damage keeps the folder from loading, that is returned, and read gets a database
+// its log holds. If the folder is damaged, that is returned, and read gets a database
 // made anew from the log if that is whole, or else what is left and the proposals that it may lack.
-// It uses Group, Dir, FS, StateMachine, Tune and Logger, and is safe to repeat.
+// It uses Group, Dir, FS, StateMachine, Tune, SalvagesRepeats and Logger, and is safe to repeat.
 // The error wraps fs.ErrNotExist if there is no such folder.
 func RetireFolder(ctx context.Context, cfg Config, successor identity.ID, read func(db pebble.Reader, unapplied [][]byte) error) (err error) {
 	cfg.FS, cfg.Logger = cmp.Or(cfg.FS, vfs.Default), cmp.Or(cfg.Logger, slog.Default())
@@ -91,6 +91,9 @@ func RetireFolder(ctx context.Context, cfg Config, successor identity.ID, read f
 		})
 	}
 	if damage == nil {
+		damage = f.store.Check(ctx) // Loading reads only a part.
+	}
+	if damage == nil {
 		damage = view()
 	}
 	if wasRead || !errors.Is(damage, raftlog.ErrCorrupt) { // Damage to the database is of that kind too.
@@ -108,7 +111,7 @@ func RetireFolder(ctx context.Context, cfg Config, successor identity.ID, read f
 	}
 	closeFolder()
 	return errors.Join(store.ViewWreck(cfg.storeConfig(nil), func(db pebble.Reader, applied uint64) error {
-		if cfg.StateMachine.Load(db) != nil { // The log may still hold what the damage hides.
+		if cfg.SalvagesRepeats { // The log may still hold what the damage hides.
 			applied = 0
 		}
 		entries, unread := raftlog.Salvage(cfg.FS, cfg.path(logDir), applied)

@@ -11,3 +11,5 @@
 **Tests:** `TestNoOutcomeIsTakenForAFoldersTokensBeforeItsRecordsAreIn` and `TestAControllersKeyIsImportedIfItsLedgerNeverLearnedItOrIsLost`.
 
 **Cost:** One new flag. Without it, outcomes for the tokens of a cluster whose ledger is lost stay `foreign`.
+
+**A bug in that fix:** A tester, a model, found that the flag did nothing beside an empty `ledger/`. It now also counts when nothing of that folder can be read. The second test covers that.

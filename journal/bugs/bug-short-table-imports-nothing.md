@@ -10,7 +10,7 @@
 
 - A damaged database is opened without that check, so a short or missing table fails only the reads that meet it. A splice can now use such a database too.
 - If the log reaches from the founding to the last acknowledged entry, the database is made anew from it, in memory. That brings a controller's state too.
-- Otherwise the whole log is searched whenever the database does not load, and even if it does not open.
+- Otherwise a ledger's whole log is searched, even if its database does not open.
 - A folder whose identity is damaged or missing is read without being marked, since no version starts on it.
 - The `OPTIONS` file is deleted before each opening. It holds no data, so its damage no longer keeps a node from starting either.
 - Damage that the last flush meets is treated like any other. That was seen once, and has no test.
@@ -20,3 +20,13 @@
 **Tests:** `TestNoDamagedFileKeepsTheRestOfAFolderFromBeingSalvaged` and `TestATableThatIsShortOrMissingHidesOnlyItsOwnKeys`.
 
 **Left:** Once the log has been cut, a damaged manifest hides all tables, and a controller whose state cannot be read brings nothing. Without the manifest, nothing says which tables are current, and the lowest level's keys have lost their order of writing.
+
+## Damage that loading does not meet
+
+A tester of this fix, a model, changed one byte of a sealed block (`damaged-block-ignores-whole-log`). The folder loaded, so its log was not used, and 16,423 outcomes that the log held were left out.
+
+**Fix:** Every table is checked before anything is sent, and any damage takes the ways above.
+
+**Test:** `TestADamagedBlockIsSalvagedFromTheLogThatStillHoldsIt`.
+
+**Cost:** An import reads the folder's tables once more, and fails in the end for damage in any of them. If an outcome's first value is unreadable and has left the log, a later one that is still there is taken.

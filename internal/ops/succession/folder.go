@@ -54,8 +54,11 @@ func (i Import) FromFolder(ctx context.Context, dir string) (Result, error) {
 		}
 		done, unsaved := ledger.SalvageFolder(ctx, ledger.Config{Quorum: records, GiveKeys: giveKeys}, i.Into.ID, i.Into.ledger)
 		result.count(done)
-		err = errors.Join(err, unsaved)
-	} else if i.Into.ledger != nil && len(bequest.GetKey()) > 0 {
+		if result.NoLedger = i.LedgerLost && done == nil; !result.NoLedger || !errors.Is(unsaved, os.ErrNotExist) {
+			err = errors.Join(err, unsaved)
+		}
+	}
+	if result.NoLedger && i.Into.ledger != nil && len(bequest.GetKey()) > 0 {
 		err = errors.Join(err, i.step(ctx, "importing the signing key", func(ctx context.Context) error { return i.takeLoneKey(ctx, bequest.GetKey(), &result) }))
 	}
 	if bequest != nil {

@@ -43,15 +43,19 @@ func TestNoOutcomeIsTakenForAFoldersTokensBeforeItsRecordsAreIn(t *testing.T) {
 
 func TestAControllersKeyIsImportedIfItsLedgerNeverLearnedItOrIsLost(t *testing.T) {
 	t.Parallel()
-	for _, lost := range []bool{false, true} {
+	for _, folder := range []string{"whole", "gone", "empty"} {
+		lost := folder != "whole"
 		ctx, from, to := t.Context(), start(t, t.TempDir()), start(t, t.TempDir())
 		waiting := from.token(ctx)
 		if must(0, from.server.Close()); lost {
 			must(0, os.RemoveAll(filepath.Join(from.dir, "ledger")))
 		}
+		if folder == "empty" {
+			must(0, os.Mkdir(filepath.Join(from.dir, "ledger"), 0o700))
+		}
 		got := must(Import{Into: to.Cluster, Timeout: time.Minute, LedgerLost: lost}.FromFolder(ctx, from.dir))
 		if got.KeyAwaitsLedger || to.record(ctx, waiting) != pb.EntryStatus_ENTRY_STATUS_RECORDED {
-			t.Errorf("lost: %v, and the import gave %+v, but not the key", lost, got)
+			t.Errorf("the ledger's folder is %s, and the import gave %+v, but not the key", folder, got)
 		}
 	}
 }

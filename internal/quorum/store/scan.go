@@ -16,7 +16,12 @@ import (
 const scanRest = 9
 
 // Scan reads every table, at a tenth of the speed that it could, and returns ErrDamaged if one is not sound.
-func (s *Store) Scan(ctx context.Context) error {
+func (s *Store) Scan(ctx context.Context) error { return s.scan(ctx, scanRest) }
+
+// Check is Scan at full speed.
+func (s *Store) Check(ctx context.Context) error { return s.scan(ctx, 0) }
+
+func (s *Store) scan(ctx context.Context, rest time.Duration) error {
 	db := s.live.Load()
 	return db.use(ctx, func(ctx context.Context) error {
 		paths, err := db.tables()
@@ -31,7 +36,7 @@ func (s *Store) Scan(ctx context.Context) error {
 					return blameFiles(err)
 				}
 			}
-			if !wait.Sleep(ctx, scanRest*time.Since(began)) {
+			if !wait.Sleep(ctx, rest*time.Since(began)) {
 				return context.Cause(ctx)
 			}
 		}

@@ -24,7 +24,7 @@ var ErrPartlySalvaged = errors.New("some records cannot be read, and all others 
 // SalvageFolder retires a stopped node's folder, and gives its signing keys, records and estimates to another ledger.
 func SalvageFolder(ctx context.Context, cfg Config, successor identity.ID, to *ledgerclient.Client) (done *ebbv1.RestoreResponse, err error) {
 	cfg.layout = cmp.Or(cfg.layout, standardLayout)
-	cfg.Quorum.Group, cfg.Quorum.StateMachine = identity.Ledger, newMachine(cfg.layout)
+	cfg.Quorum.Group, cfg.Quorum.StateMachine, cfg.Quorum.SalvagesRepeats = identity.Ledger, newMachine(cfg.layout), true
 	err = quorum.RetireFolder(ctx, cfg.Quorum, successor, func(db pebble.Reader, unapplied [][]byte) (err error) {
 		done, err = cfg.salvage(ctx, db, unapplied, to)
 		return err

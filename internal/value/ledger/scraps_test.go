@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -189,6 +190,44 @@ func TestNoDamagedFileKeepsTheRestOfAFolderFromBeingSalvaged(t *testing.T) {
 				t.Errorf("%s: it took %d keys, with %v", name, len(keys), done)
 			}
 			to.powerOff(0)
+		}
+	}
+}
+
+func TestADamagedBlockIsSalvagedFromTheLogThatStillHoldsIt(t *testing.T) {
+	t.Parallel()
+	for _, cut := range []bool{false, true} {
+		stray, to, source := newCluster(t, 1, func(cfg *Config) { cfg.Quorum.RetainBytes = 16 << 20 }), newCluster(t, 1), newSource(1)
+		n := stray.hosts[0].node
+		if stray.send(source.entries(5, time.Now())); cut {
+			must(n.group.Propose(patient(t), commandClose.with(0, nil))) // They get a block of their own.
+			must(0, n.group.ShedLog(patient(t)))
+		}
+		stray.send(source.entries(smallLayout.blockRows, time.Now()))
+		must(n.group.Propose(patient(t), commandClose.with(0, nil))) // The journal no longer has them.
+		must(0, n.group.Compact(patient(t), []byte{0}, []byte{0xff}))
+		var sealed []byte
+		must(0, n.group.View(patient(t), func(_ context.Context, db pebble.Reader) error {
+			return get(db, tableBlocks.key(n.machine.meta.Load().Blocks-1), func(value []byte) error { sealed = slices.Clone(value); return nil })
+		}))
+		stray.powerOff(0)
+		const state = "ledger/state/db-0000000000000000/"
+		cfg, disk := n.cfg, stray.hosts[0].disk
+		for _, name := range must(disk.List(state)) {
+			data := must(raftlog.ReadFile(disk, state+name))
+			for piece := range slices.Chunk(sealed[len(sealed)/2:], 32) { // The table's own compression may hide some.
+				if at := bytes.Index(data, piece); at >= 0 && len(piece) == 32 {
+					data[at] ^= 1
+					must(0, raftlog.WriteFile(disk, state+name, data))
+					break
+				}
+			}
+		}
+		cfg.Quorum.FS = disk
+		_, err := SalvageFolder(patient(t), cfg, identity.ID{Ledger: to.client.ID()}, to.client)
+		// The first five may share a block of the file with the damage.
+		if got := to.read(0); err == nil || len(got) < smallLayout.blockRows || !cut && !maps.Equal(got, source.want) {
+			t.Errorf("cut: %v, and it took %d of %d records, with %v", cut, len(got), len(source.want), err)
 		}
 	}
 }
