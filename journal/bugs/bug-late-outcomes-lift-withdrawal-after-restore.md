@@ -15,4 +15,4 @@ If their notices had been lost with the ledger, they also showed a broken guardr
 
 **Cost:** None was seen. With 8 explored replies a second after a restore, 60 runs with gains of 0.1 and 0.5 returned in the same second as before. A client whose clock is ahead by some time keeps the others' requests from counting for that long after the mark.
 
-**Limit:** The estimator has no wall clock. If a cell has no new request at all, the last of a backlog whose notices were lost look new.
+**Since:** A tester found [two holes in this fix](bug-backlog-lifts-withdrawal.md), and the same bug with no restore.

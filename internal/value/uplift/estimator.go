@@ -198,7 +198,7 @@ func (e *Estimator) Estimates() *ebbv1.Estimates {
 			v := w.Cohorts.judge(e.now, readings[i].since.From, w.outcomes(c.OutcomeSpan.usual()), segments[cell.plan()], anyHarm)
 			estimate.HarmUnproven, estimate.HarmsServed = !v.proven, v.proven && v.hurts
 			shortfall := w.Cohorts.selection()
-			stale := readings[i].stale || e.restored > 0 && !w.Cohorts.helpsAfter(e.now, e.restored)
+			stale := readings[i].stale || !w.Cohorts.helpsLately(e.now, e.restored)
 			estimate.Unproven = estimate.Unproven || stale || estimate.HarmsServed || shortfall > 0 && estimate.Low <= shortfall
 			estimate.Premature = !v.loses && (estimate.Uplift < 0 && !v.settled || estimate.High < 0)
 			if !e.missingIsZero {

@@ -161,7 +161,7 @@ func (g guardrail) mirror(now time.Duration, c *cohorts) *cohorts {
 		}
 		s.Reach *= arrivals.overall(due)
 		// Recording may have stopped, if no later control shows that it went on.
-		if !heard || !later(&own) {
+		if !heard || !later(i) {
 			*s = score{Weight: s.Weight, Assigned: s.Assigned}
 		}
 		heard = heard || own.Score.Controls.Outcomes > 0

@@ -1,9 +1,11 @@
 package uplift_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/knownbug"
 	"github.com/lanternfeed/ebb/internal/value/uplift"
 )
 
@@ -103,4 +105,60 @@ func TestLateRecordsOfRequestsFromBeforeARestoreAcquitNoPlan(t *testing.T) {
 			t.Errorf("%+v: a later gain acquits it of harm: %v, and of a broken guardrail: %v", c, ofHarm, ofGuardrail)
 		}
 	}
+}
+
+func TestABacklogFromAGoodTimeAcquitsNoPlanThatHasSinceDoneHarm(t *testing.T) {
+	t.Parallel()
+	for _, ledger := range []string{"kept", "restored", "lost"} {
+		s := newStream(1, false, 1)
+		s.Probability = 0.5
+		s.run(20)
+		backup := s.Clone()
+		var late []uplift.Record
+		s.post = func(r *uplift.Record) bool {
+			late = append(late, *r)
+			return false
+		}
+		s.run(20)
+		s.post, s.gain = nil, -0.3
+		switch s.run(15); ledger {
+		case "restored": // Its clock may jump a minute at the first live record.
+			s.Estimator = backup
+			s.RestoredAt(s.now)
+			s.now, s.ahead = s.now+time.Minute, -60
+		case "lost":
+			s.Estimator = uplift.New(false)
+		}
+		acquitted := func() bool {
+			e := s.estimate(t)
+			return !e.Unproven && e.Low > 0 || e.HelpsAnyway
+		}
+		s.gain, s.Probability = -0.05, 0.05
+		s.run(6)
+		for some := range slices.Chunk(late, len(late)/20) {
+			for _, r := range some {
+				r.First = ledger != "kept"
+				s.Observe(s.now, &r)
+			}
+			if s.run(1); acquitted() {
+				t.Errorf("with the ledger %s, it is acquitted at %v", ledger, s.now)
+				break
+			}
+		}
+		s.gain = 1
+		if s.run(60); !acquitted() {
+			t.Errorf("with the ledger %s, a later gain does not acquit it: %v", ledger, s.estimate(t))
+		}
+	}
+}
+
+// This test is expected to fail: journal/bugs/bug-backlog-lifts-withdrawal.md.
+func TestABacklogThatComesFirstToAnEmptyLedgerAcquitsNoPlan(t *testing.T) {
+	t.Parallel()
+	s := newStream(1, false, 1)
+	s.Restored()
+	s.ahead, s.now = -3600, time.Hour
+	s.run(20)
+	e := s.estimate(t)
+	knownbug.Shows(t, !e.Unproven && e.Low > 0, "requests from an hour before the import prove a gain")
 }
