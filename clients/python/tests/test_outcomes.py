@@ -397,6 +397,18 @@ def test_a_later_value_does_not_overtake_one_that_was_left_since_the_last_look(l
     assert idle_recorder.close() and ledger.all == [{"token": "t", "outcome": 1}] * 2
 
 
+def test_an_exits_last_posts_wait_for_the_first_values_that_are_being_read(spool, idle_recorder, monkeypatch):
+    sender, later, posted = idle_recorder._sender.get(), _outcome.make("t", 2, None), []
+    save(spool / "2-e.outcomes", ["t"])
+    with monkeypatch.context() as patch:
+        reading = types.SimpleNamespace(wait=lambda _: not sender._leftovers.learn())
+        patch.setattr(sender._leftovers, "_caught_up", reading)
+        patch.setattr(sender._ledger, "post_and_leave", lambda batch, _: posted.extend(batch))
+        patch.setitem(sender._waiting, later.key, later)
+        sender._post_the_rest()
+    assert [each.value for each in posted] == [b"1"] and idle_recorder.close()
+
+
 def test_a_folder_that_hangs_holds_up_only_one_batch(ledger, idle_recorder, monkeypatch):
     mended, listings = threading.Event(), []
     monkeypatch.setattr(_folder.Folder, "files", lambda folder: (listings.append(folder), mended.wait(), [])[2])

@@ -587,15 +587,8 @@ def test_a_baseline_that_joins_a_read_gets_its_answer_though_the_plans_server_di
         assert asyncio.run(main(folder + "/dying")) == b"a"
 
 
-@pytest.mark.parametrize("library", [redis, redis.asyncio], ids=["threads", "asyncio"])
-def test_a_shared_scan_that_began_on_baselines_client_stays_there(share, options, library):
-    async def with_asyncio(store):
-        return {member async for member in store.sscan_iter("members")}
-
-    with redis.Redis(**options) as primary:
-        primary.sadd("members", *(members := {b"m%d" % n for n in range(1000)}))
-    scan = with_asyncio if library is redis.asyncio else lambda store: set(store.sscan_iter("members"))
-    assert share(library, "dead", scan)[0] == members
+def test_a_scan_that_baseline_has_not_joined_takes_none_of_its_connections(share):
+    assert isinstance(share(redis.asyncio, "dead", lambda s: s.sscan("members"))[0], redis.ConnectionError)
 
 
 @pytest.mark.parametrize("page", [lambda s: s.sscan("members", 7), lambda s: s.pipeline().scan(7).execute()])
@@ -603,13 +596,14 @@ def test_a_cursor_of_the_plans_server_is_not_sent_to_baselines(share, page):
     assert isinstance(share(redis.asyncio, "dead", page)[0], redis.ConnectionError)
 
 
-def test_a_baseline_that_joins_a_scan_gets_all_of_it(agent, meanwhile, options, cluster):
+@pytest.mark.parametrize("one_server", [False, True])
+def test_a_baseline_that_joins_a_scan_gets_all_of_it(agent, meanwhile, options, cluster, one_server):
     members = {b"m%d" % n for n in range(1000)}
     for server in options, cluster:
         with redis.Redis(**server) as each:
             each.sadd("members", *members)
-    servers = iter([options, cluster])
-    store = ebb.redis.store("features", lambda: redis.asyncio.Redis(**next(servers)))
+    clients = [redis.asyncio.Redis(**options), for_plans := redis.asyncio.Redis(**options if one_server else cluster)]
+    store = ebb.redis.store("features", iter(clients).__next__)
 
     async def main():
         half, joined, shared, found = asyncio.Event(), asyncio.Event(), [], []
@@ -627,6 +621,8 @@ def test_a_baseline_that_joins_a_scan_gets_all_of_it(agent, meanwhile, options, 
 
         async def baseline():
             await half.wait()
+            if one_server:  # The plans' pool is then full.
+                await for_plans.connection_pool.get_connection()
             joined.set()
             await shared[0]
 

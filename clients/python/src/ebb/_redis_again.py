@@ -37,6 +37,7 @@ class Again(NamedTuple):
 
     commands: Sequence[object]  # their names
     send: Callable[[], Any]  # It returns an awaitable under asyncio.
+    only_if_awaited: bool = False  # by baseline, since more round trips must follow it there
 
     def is_safe(self, error: Exception, contact: Contact) -> bool:
         """Reports whether the commands only read, or none of them has run."""

@@ -47,6 +47,13 @@ def apart_from(baseline: R, client: R) -> R:
     return own
 
 
+def server_of(client: object) -> tuple[object, ...]:
+    """Is equal for two clients whose connections go to the same places. Those of a cluster always do."""
+    pool = getattr(client, "connection_pool", None)
+    address = [getattr(pool, "connection_kwargs", {}).get(name) for name in ("host", "port", "path", "db")]
+    return *address, getattr(pool, "service_name", None), getattr(pool, "is_master", None)
+
+
 def _pool_like(pool: _Pool) -> _Pool:
     """Each kind of pool keeps its arguments as attributes of the same names."""
     names = {name for kind in type(pool).__mro__[:-1] for name in inspect.signature(kind).parameters}

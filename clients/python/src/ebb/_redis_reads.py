@@ -96,6 +96,8 @@ class _Trip:
         contact = in_read.get() or Contact()  # A pipeline loads its scripts in reads of their own.
 
         def failed(error: Exception) -> None:
+            if again and again.only_if_awaited and not in_hand.get(scope.hand).baseline_waits():
+                return
             if again and scope.may_serve_baseline() and again.is_safe(error, contact):
                 scope.run.blame(error)
                 self.again, self._withheld = again, error

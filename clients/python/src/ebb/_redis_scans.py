@@ -48,7 +48,8 @@ class Scans:
 
         def fallback() -> Again | None:
             is_first_on_plans = cursor == "0" and current.get()
-            return Again(args[:1], lambda: send(self._in_baseline)) if is_first_on_plans else None
+            again = Again(args[:1], lambda: send(self._in_baseline), only_if_awaited=True)
+            return again if is_first_on_plans else None
 
         return self._as_read(round_trip, fallback)()
 

@@ -71,11 +71,11 @@ def store(name: str, connect: Callable[[], R]) -> R:
         vars(each)["pipeline"] = pipelines(each.pipeline)  # type: ignore[attr-defined]
     again = functools.partial(_command_again, cast(_Cluster, client).execute_command)
     methods = {"execute_command": counted(name, own("execute_command"), again), "pipeline": own("pipeline")}
-    if not hasattr(client, "nodes_manager"):  # Both of a cluster's clients have the same servers.
+    if _redis_pools.server_of(client) != _redis_pools.server_of(for_plans):
         senders = cast(_Cluster, client).execute_command, cast(_Cluster, for_plans).execute_command
         scans = Scans(*senders, functools.partial(counted, name), is_async)
         methods["execute_command"] = scans.beside(methods["execute_command"])
-    elif is_async:
+    if is_async and hasattr(client, "nodes_manager"):
         _count_discovery(name, cast(_Cluster, client), cast(_Cluster, for_plans))
         methods["_execute_pipeline_by_slot"] = own("_execute_pipeline_by_slot")  # as for mget_nonatomic
     methods |= {method: modules(method) for method in ("json", "ts", "ft") if hasattr(client, method)}

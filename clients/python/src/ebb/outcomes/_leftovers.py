@@ -74,11 +74,14 @@ class Leftovers:
                 self._caught_up.set()
 
         if start("ebb-outcomes", learn):
-            self.await_reading(self._caught_up, stall)
+            self.await_catching_up(stall)
         elif threading.current_thread().daemon:  # Python is ending, and will not wait for this thread.
             learn()
         else:
             self._caught_up.set()
+
+    def await_catching_up(self, stall: float) -> None:
+        self.await_reading(self._caught_up, stall)
 
     def _learn_new(self, paths: list[str]) -> None:
         """Reads what others have left since. Files overlap in time, so no order of sending them would do."""

@@ -123,6 +123,7 @@ class Sender:
     def _post_the_rest(self) -> None:
         if self._looking.locked() and not self._leftovers.known.wait(_DISK_WITHIN):
             return  # They could overtake earlier values.
+        self._leftovers.await_catching_up(_DISK_WITHIN)
         rest = [self._leftovers.first_value(each) for each in list(self._waiting.values())[: _LAST_POSTS * BATCH]]
         give_up = time.monotonic() + _LAST_POSTS_WITHIN
         for at in range(0, len(rest), BATCH):
