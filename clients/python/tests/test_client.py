@@ -819,6 +819,11 @@ def test_a_dict_that_is_filled_again_changes_no_earlier_requests_plan(agent, cli
     assert result.result().value == "own"
 
 
+def test_bytes_count_as_the_text_that_they_spell():
+    assert _wire.text(b"m\xc3\xa9nage") == _wire.text(bytearray("ménage", "utf-8")) == _wire.text("ménage")
+    assert _wire.text(b"\xfe") != _wire.text(b"\xff")
+
+
 def test_a_member_of_an_enum_counts_as_the_value_that_it_equals():
     name, number = enum.Enum("Name", {"A": "a"}, type=str).A, enum.Enum("Number", {"ONE": 1}, type=int).ONE
 

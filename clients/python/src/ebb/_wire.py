@@ -65,6 +65,8 @@ def name_of(value: object) -> str:
     """A string or an integer stands for what it equals, though as a member of an Enum it prints as something else."""
     if isinstance(value, str):
         return str.__str__(value)
+    if isinstance(value, (bytes, bytearray)):  # As Redis and ASGI give them.
+        return value.decode("utf-8", "backslashreplace")
     if isinstance(value, int) and isinstance(value, enum.Enum):
         return int.__repr__(value)
     return "" if value is None else str(value)
