@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/base/extra"
 	"github.com/lanternfeed/ebb/internal/base/failure"
+	"github.com/lanternfeed/ebb/internal/base/knownbug"
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/base/wait"
 	"github.com/lanternfeed/ebb/internal/client/choose"
@@ -132,4 +133,15 @@ func TestAPlanThatFinishesWithNoReadCostsItsStoreNextToNothing(t *testing.T) {
 			t.Errorf("after %d reads, the report has %v", reads, pools)
 		}
 	}
+}
+
+func TestARemotePlanIsToldOfItsDispatchersLease(t *testing.T) {
+	a, _ := unanswered(t, 0)
+	a.admitted = wait.NewSignal()
+	var told Hold
+	r := &race[struct{}]{client: a.client, start: mono.Now(), ctx: &Remote{Context: t.Context(), Hold: func(h Hold) { told = h }}}
+	r.announceLocked(a)
+	asked := told.Cutoff
+	a.step(func(now mono.Time) { a.hearLocked(now, &pb.ToClient{Start: true, CutShortNs: int64(time.Second)}) })
+	knownbug.Shows(t, told.Cutoff == asked, "only the agent's timer ends the plan early, and the agent may be paused")
 }
