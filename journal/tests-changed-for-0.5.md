@@ -169,3 +169,23 @@ A tester, which is a model and wrote none of them, read the changes from 1b4cd41
 | `TestACellThatHasLostItsGatesIsExplained` | It keeps its assertions, but runs only on quiet cores and without `-race`. | |
 | `TestAPlansLimitHoldsOnTheShardsThatItFansOutTo` | It is expected to fail, since its fix was undone. | |
 | The rest | As strict. | `test_a_plans_own_read_is_not_made_for_a_baseline_that_waits_for_its_job` is expected to fail, since [its fix was undone](bugs/bug-unwanted-plan-reads-on.md). |
+
+## The bug round
+
+A fifth reviewer, which is a model and wrote none of them, read the changed and new tests in `git diff 9b1c04e7 22160867` and in 5e54bde9, and the last column above. It offered a change for each of the first three rows, which are as it found them.
+
+| Test | Verdict | Why |
+|---|---|---|
+| The helper `runOn` | A little narrower | It tries again after any forwarded call that "ended as late", and not only one that ran out of time. With `Forward` made to call three calls in four late at once, the test of handlers that hide a failure still passed. It fails again if the helper also asks for `DeadlineExceeded`. |
+| `TestACallThatMeetsAnIdleCloseInTheConduitIsSentOnceOnANewConnection` | New, and fails by chance | It wants exactly four calls, but the conduit rightly counts a dial of over 50 ms as one. It failed 6 of 64 runs on crowded cores. Allowing one more for each step that took so long, it passed 549, and still saw calls that were counted twice. |
+| `TestDrainingDeliversAnAnswerToACallerThatGoesOnSending` | Unchanged, with the same flaw | It waits for a count of exactly one, and failed when the dial was slowed on purpose. |
+| `TestANodeThatAppliedAnImportAsVersion04LiftsNoWithdrawal` | Rightly replaced | It writes what 0.4 would, and fails with the fix taken out. The old one put back an earlier copy of the only ledger node, which is another fault, and is no longer tried. |
+| `TestPlansThatAskForNoTurnLeaveAnIdleStoreOpen` | Rightly replaced | Its plans now say that they finished, as clients do. The old ones did not, and such plans are still refused. |
+| `TestAReplicaThatRequestsUnderOneCPUHasTheCoresOfItsLimit` | Rightly replaced | It asks a gate with a lease, and wants the limit's cores only where no baseline is served, as the known issue said. |
+| `TestManyCallersThatPauseAreNeverTakenForALimit` | Split | Its 64 callers must now pass in another test, with the same threshold. It is expected to fail with 32. |
+| The two tests of detached reads, `TestACallSurvivesAnIdleCloseThatTheProxyHasYetToPassOn` and `TestARemotePlanIsToldOfItsDispatchersLease` | Stricter | They were expected to fail, and must now pass, with more cases. The reads also pass in their old form. |
+| `TestHandlersAndClientsActAsUnderNetHTTP`, `TestAJobsWaitsAreNoPartOfASlice`, Python's servers, and Java's stopped plan | Stricter | An unread body is compared again, a server must end within a minute, and the others assert more. |
+| `TestALongOutageLeavesNoHungReplicaReady`, the helper `isReadyAfterALongOutage` and the rest | As strict | Only their set-up changed. The first still leaves out each start that could have been excused. |
+| The last column above | As strict as it says | The leader's test judges one answer, and the ledger's needs ten estimates. |
+
+The other new Go tests passed at least six runs each on two crowded cores, under `-race` unless they only simulate. Python's passed nine, and Java's three. Those of `bench` and Python's test of names in bytes were only read. None asserts nothing.
