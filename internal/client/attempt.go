@@ -49,8 +49,10 @@ type attempt struct {
 	unfinished int
 	// cutShort is how long before its cutoff the plan must end, by its dispatcher's word.
 	cutShort time.Duration
-	ending   choose.Reason // Chosen until it is known
-	err      error         // why it Failed
+	// hold, if set, tells another process that runs the plan how long before its cutoff it must end.
+	hold   func(cutShort time.Duration)
+	ending choose.Reason // Chosen until it is known
+	err    error         // why it Failed
 }
 
 // newAttempt begins an order. With open, the dispatcher hears of it before its first call.

@@ -9,7 +9,6 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/base/extra"
 	"github.com/lanternfeed/ebb/internal/base/failure"
-	"github.com/lanternfeed/ebb/internal/base/knownbug"
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/base/wait"
 	"github.com/lanternfeed/ebb/internal/client/choose"
@@ -136,12 +135,20 @@ func TestAPlanThatFinishesWithNoReadCostsItsStoreNextToNothing(t *testing.T) {
 }
 
 func TestARemotePlanIsToldOfItsDispatchersLease(t *testing.T) {
-	a, _ := unanswered(t, 0)
-	a.admitted = wait.NewSignal()
-	var told Hold
-	r := &race[struct{}]{client: a.client, start: mono.Now(), ctx: &Remote{Context: t.Context(), Hold: func(h Hold) { told = h }}}
-	r.announceLocked(a)
-	asked := told.Cutoff
-	a.step(func(now mono.Time) { a.hearLocked(now, &pb.ToClient{Start: true, CutShortNs: int64(time.Second)}) })
-	knownbug.Shows(t, told.Cutoff == asked, "only the agent's timer ends the plan early, and the agent may be paused")
+	for _, startsFirst := range []bool{false, true} {
+		a, _ := unanswered(t, 0)
+		a.admitted = wait.NewSignal()
+		var told Hold
+		r := &race[struct{}]{client: a.client, start: mono.Now(), ctx: &Remote{Context: t.Context(), Hold: func(h Hold) { told = h }}}
+		start := func(now mono.Time) { a.hearLocked(now, &pb.ToClient{Start: true, CutShortNs: int64(time.Second)}) }
+		if startsFirst {
+			a.step(start)
+		}
+		if r.announceLocked(a); !startsFirst {
+			a.step(start)
+		}
+		if want := a.place.Cutoff.Sub(r.start) - time.Second; told.Cutoff != want {
+			t.Errorf("with the start before the first hold (%t), the process was told of a cutoff of %v, want %v", startsFirst, told.Cutoff, want)
+		}
+	}
 }

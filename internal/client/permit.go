@@ -30,6 +30,7 @@ func (a *attempt) startLocked(now mono.Time, cutShort time.Duration) {
 		if left := a.place.Cutoff.Sub(now) - cutShort; left > 0 {
 			timer := time.AfterFunc(left, func() { a.step(a.missLocked) })
 			context.AfterFunc(a.ctx, func() { timer.Stop() })
+			a.shortenHoldLocked()
 		} else {
 			a.missLocked(now)
 		}

@@ -18,7 +18,7 @@ type Remote struct {
 	Process *Process
 	// BaselineDone is closed when baseline has ended.
 	BaselineDone <-chan struct{}
-	// Hold is told of each attempt before its plan starts. It must not block.
+	// Hold is told of each attempt before its plan starts, and once more if the dispatcher shortens it. It must not block.
 	Hold func(Hold)
 	// Settle is told what to serve, and waits for the reply. tail is the longest cutoff that the endpoint could have, or zero.
 	Settle func(v Verdict, tail time.Duration) Reply
@@ -57,7 +57,25 @@ func (r *race[T]) announceLocked(a *attempt) {
 		return
 	}
 	d, _, plan := r.account(choose.Late)
-	remote.Hold(Hold{Cutoff: a.place.Cutoff.Sub(r.start), MaxWait: d.MaxWait, Plan: plan, Chance: d.Assignment.Probability, Token: r.client.signAhead(&d, r.in.User, choose.Late)})
+	h := Hold{Cutoff: a.place.Cutoff.Sub(r.start), MaxWait: d.MaxWait, Plan: plan, Chance: d.Assignment.Probability, Token: r.client.signAhead(&d, r.in.User, choose.Late)}
+	if remote.Hold(h); a.admitted == nil {
+		return
+	}
+	a.step(func(mono.Time) {
+		a.hold = func(cutShort time.Duration) {
+			shorter := h
+			shorter.Cutoff -= cutShort
+			remote.Hold(shorter)
+		}
+		a.shortenHoldLocked() // The dispatcher may have answered already.
+	})
+}
+
+// shortenHoldLocked passes on the end of the dispatcher's lease, so that a remote plan ends then even if this process is paused.
+func (a *attempt) shortenHoldLocked() {
+	if a.hold != nil && a.cutShort > 0 && a.ending == choose.Chosen {
+		a.hold(a.cutShort)
+	}
 }
 
 // awaitRemote returns when baseline has ended, or the last attempt has. A verdict need not wait for baseline.

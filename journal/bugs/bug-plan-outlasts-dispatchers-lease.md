@@ -14,4 +14,4 @@
 
 **Cost:** One new field, `ToClient.cut_short_ns`, which older versions ignore. A plan whose cutoff is longer than what is left of its dispatcher's lease can now end as `late`, as a gate's job can.
 
-**What remains:** A Python or Java process is told only its own cutoff. A second tester paused the agent too, and Python stages ran for 1.1 s after the stop was confirmed. None was served. A second `Hold` before the plan starts could carry the earlier end, and was not tried. `TestARemotePlanIsToldOfItsDispatchersLease` is expected to fail.
+**Later:** The earlier end [did not reach Python or Java](bug-remote-plan-outlasts-dispatchers-lease.md).
