@@ -87,6 +87,7 @@ func (e *estimators) follow(wanted []*followed) {
 			f.Estimator = was.Estimator
 		} else if f.Estimator == nil {
 			f.Estimator = uplift.New(f.Outcome.MissingIsZero)
+			f.Estimator.RestoredWith(e.zero) // An import's guardrails come after its records.
 		}
 		for plan := range f.Plans {
 			e.byPlan[plan] = append(e.byPlan[plan], f)

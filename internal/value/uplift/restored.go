@@ -12,6 +12,9 @@ func (e *Estimator) Restored() { e.RestoredAt(e.now) }
 // RestoredAt is Restored for a given time.
 func (e *Estimator) RestoredAt(at time.Duration) { e.restored = max(e.restored, at) }
 
+// RestoredWith gives e the time of another's last restore, if any.
+func (e *Estimator) RestoredWith(other *Estimator) { e.RestoredAt(other.restored) }
+
 // overtakenWithin bounds for how long one token that is dated far ahead makes later ones look like a backlog.
 const overtakenWithin = time.Minute
 
