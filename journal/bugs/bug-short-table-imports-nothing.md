@@ -30,3 +30,7 @@ A tester of this fix, a model, changed one byte of a sealed block (`damaged-bloc
 **Test:** `TestADamagedBlockIsSalvagedFromTheLogThatStillHoldsIt`.
 
 **Cost:** An import reads the folder's tables once more, and fails in the end for damage in any of them. If an outcome's first value is unreadable and has left the log, a later one that is still there is taken.
+
+## A damaged manifest, once the log has been cut (open)
+
+A fixer, a model, confirmed what is left above: with 16 bytes of the manifest zeroed and every table sound, an import took 0 of 300 records, and failed. Reading tables without a manifest was not tried. `TestSoundTablesAreSalvagedWithoutTheirManifest` is expected to fail.

@@ -4,16 +4,19 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"path"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lanternfeed/ebb/internal/base/knownbug"
 	"github.com/lanternfeed/ebb/internal/quorum/raftlog"
 	"github.com/lanternfeed/ebb/internal/value/token"
 	"github.com/lanternfeed/ebb/internal/value/uplift"
@@ -230,4 +233,30 @@ func TestADamagedBlockIsSalvagedFromTheLogThatStillHoldsIt(t *testing.T) {
 			t.Errorf("cut: %v, and it took %d of %d records, with %v", cut, len(got), len(source.want), err)
 		}
 	}
+}
+
+// This is expected to fail: journal/bugs/bug-short-table-imports-nothing.md.
+func TestSoundTablesAreSalvagedWithoutTheirManifest(t *testing.T) {
+	t.Parallel()
+	stray, to, source := newCluster(t, 1), newCluster(t, 1), newSource(1)
+	n := stray.hosts[0].node
+	stray.send(source.entries(smallLayout.blockRows, time.Now()))
+	must(0, n.group.Compact(patient(t), []byte{0}, []byte{0xff}))
+	must(0, n.group.ShedLog(patient(t)))
+	stray.powerOff(0)
+	const state = "ledger/state/db-0000000000000000/"
+	cfg, disk := n.cfg, stray.hosts[0].disk
+	for _, name := range must(disk.List(state)) {
+		if strings.HasPrefix(name, "MANIFEST-") {
+			data := must(raftlog.ReadFile(disk, state+name))
+			clear(data[:16])
+			must(0, raftlog.WriteFile(disk, state+name, data))
+		}
+	}
+	cfg.Quorum.FS = disk
+	if _, err := SalvageFolder(patient(t), cfg, identity.ID{Ledger: to.client.ID()}, to.client); !errors.Is(err, raftlog.ErrCorrupt) {
+		t.Fatalf("got %v", err)
+	}
+	got := to.read(0)
+	knownbug.Shows(t, !maps.Equal(got, source.want), fmt.Sprintf("it took %d of %d records", len(got), len(source.want)))
 }
