@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -8,6 +9,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternfeed/ebb/internal/base/knownbug"
+	"github.com/lanternfeed/ebb/internal/value/uplift"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -147,4 +150,26 @@ func TestOnlyProvenHarmWithdrawsAPlan(t *testing.T) {
 			t.Errorf("%+v: withdrawn is %v", c, w.withdrawn("rich"))
 		}
 	}
+}
+
+// This is expected to fail: journal/bugs/bug-withdrawals-past-5120-are-forgotten.md.
+func TestAWithdrawalOutlastsAnyNumberOfEarlierOnes(t *testing.T) {
+	outlasts := func(earlier int) bool {
+		w := withModels(t, twoModels)
+		w.rate = 200
+		w.run(5 * time.Second)
+		var gone []*pb.Estimate
+		for i := range earlier {
+			gone = append(gone, bigIn(fmt.Sprint("gone", i), -2, -1))
+		}
+		w.hear(gone...)
+		w.hear(bigIn("rich", -2, -1))
+		w.hear()
+		w.run(5 * time.Second)
+		return w.withdrawn("rich")
+	}
+	if !outlasts(uplift.MaxCells - 1) {
+		t.Fatal("a withdrawal within the bound is lost")
+	}
+	knownbug.Shows(t, !outlasts(uplift.MaxCells), "the plan is back in a segment that it harms")
 }
