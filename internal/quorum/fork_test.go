@@ -123,3 +123,28 @@ func TestARebuildUnderASlowClockOutranksAnEarlierOverride(t *testing.T) {
 	overridden, rebuilt := forked(2, start), forked(3, start.Add(time.Minute-slowBy))
 	knownbug.Shows(t, statuses{"other": overridden}.superseder(rebuilt) != nil, "the rebuilt node gives way")
 }
+
+// This is expected to fail: journal/bugs/bug-damaged-member-misses-override.md.
+func TestANodeWhoseDiskWasFullDuringAnOverrideDropsWhatTheGroupHasShed(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	full := c.except(c.leader())[0]
+	kill(full)
+	c.write(5)
+	rest := c.except(full)
+	c.restart(c.hosts, rest...)
+	c.override(rest[0])
+	c.override(rest[1])
+	c.write(5)
+	must(0, raftlog.WriteFile(full.disk, filler, make([]byte, 1<<20)))
+	c.adjust = func(cfg *Config) { cfg.FS = overflowingDisk{cfg.FS} }
+	start(full)
+	c.eventually("it hears that the others are sound", func() bool {
+		heard, cluster := full.node().peers.heard(), rest[0].node().probe().Cluster
+		return soundVoter(heard[rest[0].addr], cluster) && soundVoter(heard[rest[1].addr], cluster)
+	})
+	full.node().dropIfOutdated()
+	_, dropped := full.disk.Stat("/node/" + droppedFile)
+	_, emptied := full.disk.Stat(filler)
+	knownbug.Shows(t, dropped != nil && emptied == nil, "it keeps the data that fill its disk")
+}

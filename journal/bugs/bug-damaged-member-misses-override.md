@@ -11,3 +11,8 @@
 **Test:** `TestADamagedNodeFollowsAnOverrideThatItMissed`.
 
 **Left:** a member whose disk is full cannot save the fork, and so does not drop its data to rejoin.
+
+## A full disk (open)
+
+The fixer, a model, found that by reading. `dropIfOutdated` counts only peers with the history number that the member has saved, so it finds no majority that covers it. Free some room, or empty its folder if the others are sound.
+No fix was tried: it must first prove, from a log that it cannot open for writing, that it holds nothing which the override gave up. `TestANodeWhoseDiskWasFullDuringAnOverrideDropsWhatTheGroupHasShed` is expected to fail.
