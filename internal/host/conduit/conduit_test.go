@@ -177,11 +177,16 @@ func TestACallerOfADeadBackendIsReset(t *testing.T) {
 // HTTP/2 callers send window updates and pings as they read. HTTP/1's may send their next request.
 func TestDrainingDeliversAnAnswerToACallerThatGoesOnSending(t *testing.T) {
 	const size = 256 << 10 // More than the caller's socket takes, and less than the conduit's.
-	c, l, _ := web(t, false, func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(make([]byte, size)) })
+	// The conduit's count cannot tell that the call has begun, since it takes a slow dial for one.
+	called := make(chan struct{}, 1)
+	c, l, _ := web(t, false, func(w http.ResponseWriter, _ *http.Request) {
+		called <- struct{}{}
+		_, _ = w.Write(make([]byte, size))
+	})
 	conn := must(net.Dial("tcp", l.Addr().String()))
 	defer conn.Close()
 	fmt.Fprint(conn, "GET / HTTP/1.1\r\nHost: model\r\n\r\n")
-	eventually(t, "the answer to leave the backend", func() bool { return c.calls.Begun() == 1 && c.calls.Open() == 0 })
+	eventually(t, "the answer to leave the backend", func() bool { return len(called) == 1 && c.calls.Open() == 0 })
 	_ = l.Close()
 	drained := make(chan struct{})
 	go func() { c.Drain(context.Background()); c.Close(); close(drained) }()

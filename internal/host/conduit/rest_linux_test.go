@@ -93,19 +93,34 @@ func TestACallThatMeetsAnIdleCloseInTheConduitIsSentOnceOnANewConnection(t *test
 		"under TLS": {issue, func(c *net.TCPConn) { _ = c.Close() }},
 	} {
 		t.Run(name, func(t *testing.T) {
-			r := afterOneCall(t, c.issue, get, ok)
+			var r *resting
+			var slowDials int64 // The conduit counts each as a call.
+			dialing := func(step func()) {
+				began := time.Now()
+				if step(); time.Since(began) >= stalledDial {
+					slowDials++
+				}
+			}
+			dialing(func() { r = afterOneCall(t, c.issue, get, ok) })
 			for range 3 {
-				r.cross(c.close, head+own)
-				r.accept()
-				must(io.WriteString(r.caller, body[:2]))
-				r.expect(r.server, head+body[:2])
+				dialing(func() {
+					r.cross(c.close, head+own)
+					r.accept()
+					must(io.WriteString(r.caller, body[:2]))
+					r.expect(r.server, head+body[:2])
+				})
 				for rest := body[2:]; rest != ""; rest = rest[10_000:] {
 					r.pass(r.caller, r.server, rest[:10_000])
 				}
 				r.pass(r.server, r.caller, ok)
 			}
-			if begun, open := r.conduit.calls.Begun(), r.conduit.calls.Open(); begun != 4 || open != 0 {
-				t.Errorf("%d calls were counted, and %d are open", begun, open)
+			if slowDials > 0 {
+				eventually(t, "the slow dials to count no more", func() bool { return r.conduit.calls.Open() == 0 })
+			} else if open := r.conduit.calls.Open(); open != 0 {
+				t.Errorf("%d calls are open", open)
+			}
+			if begun := r.conduit.calls.Begun(); begun < 4 || begun > 4+slowDials {
+				t.Errorf("%d calls were counted, with at most %d slow dials", begun, slowDials)
 			}
 		})
 	}
