@@ -95,6 +95,19 @@ So on a quiet host 0.5 broke latency in one pair of two, and 0.4 in neither. Tha
 | 2 | Holds | Holds | 1.063 | 1.018 | 0.602 | 0.597 | 0.6 and 0.5 |
 | 3 | Holds | Holds | 1.042 | 1.044 | 0.600 | 0.594 | 0.7 and 0.7 |
 
+### The last fixes
+
+9b1c04e7 and 22160867 ran `ebb lab run mass-reclaim --pairs 1 --no-more-pairs` in turn, on a 32-core AMD EPYC VM that ran nothing else. No request failed, no record was lost, and purity and the cap held in all eight. Harvest is with latency ignored.
+
+| Round | 9b1c04e7: latency, worst window, harvest, stolen | 22160867 |
+|---|---|---|
+| Warm-up | **Broken**, 1.23, 0.305, 41 s | Holds, 1.07, 0.506, 25 s |
+| 1 | Holds, 1.03, 0.572, 2 s | Holds, 1.03, 0.575, 0 s |
+| 2 | Unsettled, 1.13, 0.560, 16 s | Unsettled, 1.10, 0.562, 7 s |
+| 3 | Holds, 1.04, 0.568, 1 s | Holds, 1.07, 0.555, 1 s |
+
+So those fixes cost no harvest that three pairs can show. Their other costs are in their files in [bugs/](bugs).
+
 ## Each call, and the ledger's throughput
 
 8d8512fb and 511f6273 ran in turn on a 32-core AMD EPYC VM, once to warm up and then three times each. Its host was busy during the first of the three, for both. Each entry gives all three runs.

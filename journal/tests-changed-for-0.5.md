@@ -172,7 +172,7 @@ A tester, which is a model and wrote none of them, read the changes from 1b4cd41
 
 ## The bug round
 
-A fifth reviewer, which is a model and wrote none of them, read the changed and new tests in `git diff 9b1c04e7 22160867` and in 5e54bde9, and the last column above. It offered a change for each of the first three rows, which are as it found them.
+A fifth reviewer, which is a model and wrote none of them, read the changed and new tests in `git diff 9b1c04e7 22160867` and in 5e54bde9, and the last column above. The first three rows are as it found them, and have since been mended with its changes.
 
 | Test | Verdict | Why |
 |---|---|---|

@@ -13,7 +13,7 @@ A flush is due after half of the retained log: 4 KiB in the test, and 64 MiB on 
 **Test:** `TestAFollowerThatFellBehindDuringOneFlushCatchesUpInAFew` counts 30 flushes without the fix, and allows 6. The test that CI failed is unchanged.
 With 250 ms added to each of the restarted lender's flushes, that test failed as in CI, at 42,310 entries. With the fix it passed in 14 s, at 29,525.
 
-**Wrong guesses** at why that one node's flushes were slow in CI, which is not known:
+**Wrong guesses** at why that one node's flushes were slow in CI, which is not known, though [the hypervisor may have starved it](bug-ci-starves-its-own-tests.md):
 
 - Crowded cores alone. Eight copies of the test on six cores all passed.
 - One stall of its flushes or compactions, of 1 to 10 s. Level 0 grew to 473 tables and a flush to 75 ms, and the node recovered.
