@@ -248,6 +248,18 @@ def test_the_first_value_is_read_from_any_file_that_has_no_writer(spool, other, 
     assert sent == [want] * (2 if other == "reads" else 1)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/bug-two-clients-send-later-value.md")
+def test_the_first_value_is_read_from_a_file_that_another_client_of_the_process_is_sending(spool):
+    leftovers, sent = _leftovers.Leftovers(_folder.Folder()), []
+    leftovers.learn()
+    save(first := spool / "1-d.outcomes", ["t"])
+    (spool / "2-d.outcomes").write_bytes(b'2 {"token":"t","outcome":2}\n')
+    with contextlib.closing(_folder.File(str(first))) as others:
+        others.claim()
+        leftovers.send(lambda batch: not sent.extend(leftovers.first_value(each).value for each in batch))
+    assert b"2" not in sent
+
+
 def test_background_threads_import_nothing_so_a_fork_finds_no_module_locked(ledger):
     code = """if True:
         import ebb, sys, threading

@@ -16,7 +16,7 @@ import redis.asyncio
 from conftest import PATIENCE
 
 import ebb
-from ebb import _wire
+from ebb import _redis_pools, _wire
 
 # redis-py warns of its own defaults.
 pytestmark = pytest.mark.filterwarnings("ignore:.*argument/s 'lib_:DeprecationWarning")
@@ -651,3 +651,112 @@ def test_shared_work_runs_a_script_that_only_baselines_server_has(share, options
 )
 def test_a_shared_pipeline_that_watches_keys_is_answered_though_the_plans_server_is_dead(share):
     assert share(redis, "dead", lambda s: s.transaction(lambda batch: batch.get("fill"), "fill"))[0] == []
+
+
+def open_bug(name):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/bug-{name}.md")
+
+
+def senders_of_a_joined_scan(agent, meanwhile, clients, first_page):
+    """A plan gets the first page, and the second once baseline waits. Returns the clients that sent the second."""
+    senders = []
+
+    def spy(name, send):
+        async def execute_command(*args, **options):
+            if args[0] == "SSCAN" and args[2]:
+                senders.append(name)
+            return await send(*args, **options)
+
+        return execute_command
+
+    for name, each in zip(("baseline", "plans"), clients, strict=True):
+        each.execute_command = spy(name, each.execute_command)
+    store = ebb.redis.store("features", iter(clients).__next__)
+
+    async def main():
+        began, joined, shared = asyncio.Event(), asyncio.Event(), []
+
+        async def scan():
+            try:
+                cursor, _ = await first_page(store)
+            finally:
+                began.set()
+            await joined.wait()
+            await store.sscan("pages", cursor)
+
+        async def plan():
+            shared.append(asyncio.create_task(scan()))
+            await asyncio.shield(shared[0])
+
+        async def baseline():
+            await began.wait()
+            joined.set()
+            await shared[0]
+
+        async with ebb.aio.Client(agent.address) as client, store:
+            await client.wait_for_agent(PATIENCE)
+            await client.do(ebb.Request(), baseline, {"heavy": plan})
+
+    meanwhile(lambda: (agent.accept(), agent.start_plan(max_wait=0.001), agent.expect(_wire.RETURN)))
+    asyncio.run(main())
+    return senders
+
+
+@pytest.fixture
+def pages(options, cluster):
+    for server in options, cluster:
+        with redis.Redis(**server) as each:
+            each.sadd("pages", *(f"m{n}" for n in range(1000)))
+
+
+@pytest.mark.usefixtures("pages")
+@pytest.mark.parametrize(
+    ("settings", "sender"),
+    [
+        ({}, "baseline"),
+        ({"load_balancing_strategy": redis.cluster.LoadBalancingStrategy.ROUND_ROBIN_REPLICAS}, "plans"),
+    ],
+)
+def test_a_scan_stays_with_a_clusters_client_that_reads_from_replicas(agent, meanwhile, cluster, settings, sender):
+    clients = [redis.asyncio.RedisCluster(**cluster), redis.asyncio.RedisCluster(**cluster, **settings)]
+    assert senders_of_a_joined_scan(agent, meanwhile, clients, lambda s: s.sscan("pages")) == [sender]
+
+
+def test_clients_that_start_from_other_nodes_may_have_other_clusters():
+    first, same, other = (_redis_pools.server_of(redis.asyncio.RedisCluster("127.0.0.1", port)) for port in (1, 1, 2))
+    assert first == same != other
+
+
+@open_bug("pipelined-first-page-splits-scan")
+@pytest.mark.usefixtures("pages")
+def test_a_scan_stays_on_the_server_that_gave_its_first_page_in_a_pipeline(agent, meanwhile, options, cluster):
+    async def first_page(store):
+        return (await store.pipeline().sscan("pages").execute())[0]
+
+    clients = [redis.asyncio.Redis(**options), redis.asyncio.Redis(**cluster)]
+    assert senders_of_a_joined_scan(agent, meanwhile, clients, first_page) == ["plans"]
+
+
+@open_bug("shared-scans-first-page-keeps-error")
+def test_a_shared_scan_of_one_server_is_answered_though_the_plans_pool_is_full(share, options):
+    pool = redis.asyncio.Redis(**options).connection_pool
+    pool.get_available_connection()
+    assert share(redis.asyncio, {"connection_pool": pool}, lambda s: s.sscan("missing"))[0] == (0, [])
+
+
+@open_bug("shared-scans-first-page-keeps-error")
+def test_a_shared_scans_first_page_is_answered_though_the_plans_server_is_dead(share):
+    assert share(redis.asyncio, "dead", lambda s: s.sscan("missing"))[0] == (0, [])
+
+
+@open_bug("registered-sha-keeps-noscript")
+def test_shared_work_runs_a_registered_script_by_its_hash_though_the_plans_server_lacks_it(share, options, cluster):
+    text, kept = "return 'by its hash'", []
+    with redis.Redis(**options) as primary:
+        primary.script_load(text)
+
+    def fill(store):
+        kept.append(store.register_script(text))
+        return store.evalsha_ro(kept[0].sha, 0)
+
+    assert share(redis.asyncio, cluster, fill)[0] == b"by its hash"

@@ -48,7 +48,10 @@ def apart_from(baseline: R, client: R) -> R:
 
 
 def server_of(client: object) -> tuple[object, ...]:
-    """Is equal for two clients whose connections go to the same places. Those of a cluster always do."""
+    """Is equal for two clients whose connections go to the same places."""
+    if nodes := getattr(client, "nodes_manager", None):
+        reads = [getattr(client, name, None) for name in ("read_from_replicas", "load_balancing_strategy")]
+        return frozenset(nodes.startup_nodes), *reads
     pool = getattr(client, "connection_pool", None)
     address = [getattr(pool, "connection_kwargs", {}).get(name) for name in ("host", "port", "path", "db")]
     return *address, getattr(pool, "service_name", None), getattr(pool, "is_master", None)
