@@ -10,7 +10,7 @@ import (
 // This is how an HTTP/2 answer is held for its race. Everything but watch needs the pair's lock.
 
 // longestSilence is how long holds may leave the backend's connection with no call. No idle timeout is taken to be under a second.
-// The caller takes that connection for busy, so its next call could cross the close. A longer hold is ended, or if it is gRPC's, the connection is.
+// Some servers end one with no GOAWAY, and the caller's next call would cross that close. gRPC's give warning, though too late for nginx.
 const longestSilence = 750 * time.Millisecond
 
 func (h *http2Pair) readyRace(s *stream) {
@@ -90,15 +90,6 @@ func (h *http2Pair) limitSilence(s *stream) {
 	s.silence = time.AfterFunc(max(left, longestSilence/8), func() { h.act(func() { h.limitSilence(s) }) })
 }
 
-// retireIfEnding is for the end of a gRPC hold, on a connection that the backend is ending or may be about to.
-// Its GOAWAY is ahead of the answer, since a caller may reuse the connection as soon as it has that.
-func (h *http2Pair) retireIfEnding() {
-	if !h.retired && (h.backendLeaves || time.Since(h.backendSpoke) >= longestSilence && !h.backendIsBusy()) {
-		h.retired = true
-		_ = h.toCaller.WriteGoAway(h.served, http2.ErrCodeNo, nil)
-	}
-}
-
 func (h *http2Pair) backendIsBusy() bool {
 	for _, s := range h.streams {
 		if !s.over() {
@@ -160,9 +151,8 @@ func (h *http2Pair) makeRoom() {
 	}
 }
 
-// releaseHeld is for the backend's GOAWAY or close. It returns once no answer is held, so that neither overtakes one.
+// releaseHeld returns once no answer is held, so that what the backend said later does not overtake one.
 func (h *http2Pair) releaseHeld() {
-	h.backendLeaves = true
 	for h.startRaces(); ; h.changed.Wait() {
 		some := false
 		for _, s := range h.streams {

@@ -65,8 +65,6 @@ type http2Pair struct {
 	callerGreeted, backendGreeted, callerGone, backendGone bool
 	// dismissed is set once the caller has had a final GOAWAY from the front.
 	dismissed, carriesGRPC bool
-	// backendLeaves is set at its GOAWAY or close, and retired once the end of a hold has told the caller to reconnect.
-	backendLeaves, retired bool
 	// urgency rises once the caller should be sent away, and sentAway is closed once that is done.
 	urgency  urgency
 	sentAway chan struct{}

@@ -20,6 +20,7 @@ import (
 
 	"github.com/lanternfeed/ebb"
 	"github.com/lanternfeed/ebb/ebbtest"
+	"github.com/lanternfeed/ebb/internal/base/knownbug"
 	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -177,53 +178,56 @@ func TestAHoldEndsBeforeItWouldCostTheCallerAnything(t *testing.T) {
 	}
 }
 
+// holdGRPC has the front hold a gRPC answer on stream 1, for a plan that lasts until finish.
+func holdGRPC(t *testing.T) (caller, server side, finish func()) {
+	finished, finish := context.WithCancel(t.Context())
+	_, caller, server = connectHTTP2(t, holding(t, time.Hour, func(ctx context.Context, method string, in, out proto.Message) error {
+		select {
+		case <-finished.Done():
+			return heavy(ctx, method, in, out)
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}))
+	caller.headers(1, false, ":method", http.MethodPost, ":path", "/m/Echo", ":authority", "a", "content-type", "application/grpc")
+	_ = caller.WriteData(1, true, framed(nil))
+	caller.flush()
+	server.until("DATA 1 end")
+	server.headers(1, false, ":status", "200", "content-type", "application/grpc")
+	_ = server.WriteData(1, false, framed(nil))
+	server.headers(1, true, "grpc-status", "0")
+	server.settle(caller)
+	return caller, server, finish
+}
+
 // nginx reuses a connection as soon as it has its answer, and repeats no call that then crosses the backend's idle close.
 func TestAGRPCCallerLeavesAConnectionThatMayEndBehindItsHeldAnswer(t *testing.T) {
 	t.Parallel()
-	for name, c := range map[string]struct {
-		end   func(w wire, caller, server side, finish func())
-		label string
-		kept  bool
-	}{
-		"the plan ends": {func(_ wire, _, _ side, finish func()) { time.Sleep(longestSilence); finish() }, "enhanced", false},
-		"a GOAWAY": {func(_ wire, _, server side, _ func()) {
+	caller, server, finish := holdGRPC(t)
+	time.Sleep(longestSilence)
+	finish()
+	seen := caller.until("HEADERS 1")
+	label := field(caller.in.fields, "ebb-label")
+	seen = slices.Concat(seen, caller.until("HEADERS 1 end"), server.settle(caller))
+	knownbug.Shows(t, label == "enhanced" && !slices.Contains(seen, "GOAWAY 0"), "the hold outlasts the longest silence, and the caller keeps its connection")
+}
+
+// grpclib fails every open call at any GOAWAY.
+func TestNoGOAWAYOvertakesAHeldGRPCAnswer(t *testing.T) {
+	t.Parallel()
+	for name, end := range map[string]func(server side, finish func()){
+		"a long plan ends": func(_ side, finish func()) { time.Sleep(longestSilence); finish() },
+		"the backend leaves": func(server side, _ func()) {
 			_ = server.WriteGoAway(1, http2.ErrCodeNo, nil)
 			server.flush()
-		}, "baseline", false},
-		"a close": {func(w wire, _, _ side, _ func()) { w.server.Close() }, "baseline", false},
-		"another call": {func(_ wire, caller, server side, finish func()) {
-			time.Sleep(longestSilence)
-			caller.ask(server, 3, "/other")
-			finish()
-		}, "enhanced", true},
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			finished, finish := context.WithCancel(t.Context())
-			defer finish()
-			w, caller, server := connectHTTP2(t, holding(t, time.Hour, func(ctx context.Context, method string, in, out proto.Message) error {
-				select {
-				case <-finished.Done():
-					return heavy(ctx, method, in, out)
-				case <-ctx.Done():
-					return ctx.Err()
-				}
-			}))
-			caller.headers(1, false, ":method", http.MethodPost, ":path", "/m/Echo", ":authority", "a", "content-type", "application/grpc")
-			_ = caller.WriteData(1, true, framed(nil))
-			caller.flush()
-			server.until("DATA 1 end")
-			server.headers(1, false, ":status", "200", "content-type", "application/grpc")
-			_ = server.WriteData(1, false, framed(nil))
-			server.headers(1, true, "grpc-status", "0")
-			server.settle(caller)
-			c.end(w, caller, server, finish)
-			seen := caller.until("HEADERS 1")
-			if label := field(caller.in.fields, "ebb-label"); slices.Contains(seen, "GOAWAY 0") == c.kept || label != c.label {
-				t.Errorf("the caller got %q, with the label %q", seen, label)
-			}
-			if caller.until("HEADERS 1 end"); !c.kept && *caller.lastStream == 0 {
-				t.Error("the GOAWAY refused the call")
+			caller, server, finish := holdGRPC(t)
+			end(server, finish)
+			if seen := caller.until("HEADERS 1 end"); slices.Contains(seen, "GOAWAY 0") {
+				t.Errorf("the caller got %q", seen)
 			}
 		})
 	}

@@ -93,9 +93,7 @@ func (h *http2Pair) settle(s *stream, v verdict) {
 	if s.state == gone {
 		return
 	}
-	if h.changed.Broadcast(); s.heard == whole && s.call.isGRPC() {
-		h.retireIfEnding()
-	}
+	h.changed.Broadcast()
 	if s.verdict = v; v.enhanced == nil {
 		s.state = passing
 		if i := slices.IndexFunc(s.queue, isReset); i >= 0 && !s.answered {
