@@ -9,6 +9,7 @@ import (
 	"maps"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"strings"
 	"time"
 
@@ -38,6 +39,30 @@ func newHTTPBackend(via transport.Config, addr, health string, slots *admission.
 type lent struct{ net.Conn }
 
 func (c lent) Close() error { return c.SetDeadline(time.Now()) }
+
+// upload is the connection of one request, and calls sent once that is all written. Only the transport's writer touches last.
+type upload struct {
+	lent
+	sent func()
+	last bool
+}
+
+// watch returns r, ready to be sent on u. The transport calls a request written before
+// its last flush. That has nothing of a body that outlasts the head, unless it is chunked.
+func (u *upload) watch(r *http.Request) *http.Request {
+	return r.WithContext(httptrace.WithClientTrace(r.Context(), &httptrace.ClientTrace{WroteRequest: func(httptrace.WroteRequestInfo) {
+		if u.last = true; r.ContentLength >= 0 {
+			u.sent()
+		}
+	}}))
+}
+
+func (u *upload) Write(p []byte) (int, error) {
+	if u.last {
+		defer u.sent()
+	}
+	return u.lent.Write(p)
+}
 
 func (b *httpBackend) attach(g *gate.Gate, guard guard) {
 	ebbhttp.Register(g, b.handler(guard))
@@ -99,8 +124,11 @@ func (b *httpBackend) exchangeOn(conn net.Conn, r *http.Request) (answer, error)
 	if _, set := r.Header["User-Agent"]; !set {
 		r.Header["User-Agent"] = nil // so that the transport adds none
 	}
-	dial := func(context.Context, string, string) (net.Conn, error) { return lent{conn}, nil }
-	resp, err := (&http.Transport{DialContext: dial, MaxIdleConnsPerHost: -1, DisableCompression: true}).RoundTrip(r)
+	sending, sent := context.WithCancel(context.Background())
+	defer sent()
+	up := &upload{lent: lent{conn}, sent: sent}
+	dial := func(context.Context, string, string) (net.Conn, error) { return up, nil }
+	resp, err := (&http.Transport{DialContext: dial, MaxIdleConnsPerHost: -1, DisableCompression: true}).RoundTrip(up.watch(r))
 	if err != nil {
 		return answer{}, err
 	}
@@ -115,7 +143,8 @@ func (b *httpBackend) exchangeOn(conn net.Conn, r *http.Request) (answer, error)
 	}
 	doubt := conduit.CheckEnd(resp)
 	if doubt != nil && resp.ProtoAtLeast(1, 1) { // Its server may be waiting for another request.
-		conduit.PassEnd(conn, true)
+		stop := context.AfterFunc(sending, func() { conduit.PassEnd(conn, true) })
+		defer stop()
 	}
 	body, err := io.ReadAll(io.LimitReader(resp.Body, ebbhttp.MaxBody+1))
 	if err == nil {

@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -96,6 +97,27 @@ func TestAnAnswerEndsThoughItsServerWaitsForAnotherRequest(t *testing.T) {
 	}
 	if w := callExtra(b, "GET", http.Header{}); w.Code != http.StatusBadGateway || !strings.Contains(w.Body.String(), "no Content-Length") {
 		t.Errorf("got %d %q", w.Code, w.Body)
+	}
+}
+
+// Each body is more than the sockets hold, so the proxy has read the answer's head before the upload can end.
+func TestAnAnswerThatStatesNoEndDoesNotCutItsUpload(t *testing.T) {
+	body := make([]byte, 16<<20)
+	got := make(chan error, 1)
+	b := rawBackend(t, func(r *http.Request, conn net.Conn) {
+		fmt.Fprint(conn, "HTTP/1.1 200 OK\r\n\r\n")
+		_, _ = conn.Write(body)
+		_, err := io.Copy(io.Discard, r.Body)
+		got <- err
+		_, _ = io.Copy(io.Discard, conn)
+	})
+	for _, length := range []int{len(body), -1} {
+		r := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/predict", bytes.NewReader(body))
+		r.ContentLength = int64(length)
+		_, err := b.exchange(r)
+		if cut := <-got; err != nil || cut != nil {
+			t.Errorf("with a length of %d, the backend got %v, and the proxy %v", length, cut, err)
+		}
 	}
 }
 
