@@ -162,3 +162,65 @@ func TestABacklogThatComesFirstToAnEmptyLedgerAcquitsNoPlan(t *testing.T) {
 	e := s.estimate(t)
 	knownbug.Shows(t, !e.Unproven && e.Low > 0, "requests from an hour before the import prove a gain")
 }
+
+// This test is expected to fail: journal/bugs/bug-slow-outcomes-keep-plan-withdrawn.md.
+func TestAGainAcquitsAPlanWhoseOutcomesComeLaterThanBaselines(t *testing.T) {
+	t.Parallel()
+	acquitted := func(delay int) bool {
+		s := newStream(1, true, -1)
+		s.Probability = 0.5
+		s.run(10)
+		s.gain, s.Probability = 10, 0.05
+		late := make([][]uplift.Record, 150)
+		for second := range late {
+			s.post = func(r *uplift.Record) bool {
+				if r.Treated {
+					late[second] = append(late[second], *r)
+				}
+				return !r.Treated
+			}
+			if s.run(1); second >= delay {
+				for _, r := range late[second-delay] {
+					s.Observe(s.now, &r)
+				}
+			}
+		}
+		e := s.estimate(t)
+		if e.Low <= 0 {
+			t.Fatalf("with a delay of %d s, the estimate shows no gain: %v", delay, e)
+		}
+		return !e.Unproven || e.HelpsAnyway
+	}
+	if !acquitted(0) {
+		t.Fatal("prompt outcomes do not acquit it")
+	}
+	knownbug.Shows(t, !acquitted(12), "a plan that triples the outcome, 12 s later than baseline's, is not acquitted in 150 s")
+}
+
+func TestABacklogOfAPlansOwnOutcomesHidesNoLaterLoss(t *testing.T) {
+	t.Parallel()
+	s := newStream(1, true, 1)
+	s.Probability = 0.5
+	s.run(20)
+	var late []uplift.Record
+	s.post = func(r *uplift.Record) bool {
+		if r.Treated {
+			late = append(late, *r)
+		}
+		return !r.Treated
+	}
+	s.run(20)
+	s.post, s.gain = nil, -0.3
+	s.run(15)
+	s.Probability = 0.05
+	s.run(6)
+	for some := range slices.Chunk(late, len(late)/20) {
+		for _, r := range some {
+			s.Observe(s.now, &r)
+		}
+		s.run(1)
+		if e := s.estimate(t); !e.Unproven && e.Low > 0 || e.HelpsAnyway {
+			t.Fatalf("a harmful plan is acquitted at %v: %v", s.now, e)
+		}
+	}
+}
