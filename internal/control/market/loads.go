@@ -27,15 +27,16 @@ func (m *Market) Wanted(n, pool int) (all float64, shards map[string]float64) {
 }
 
 // WantedOfCap returns the draws a second on a cap if that alone were free.
-func (m *Market) WantedOfCap(k int) (draws float64) {
+func (m *Market) WantedOfCap(k int) float64 {
 	price := m.caps[k]
 	m.caps[k] = 0
+	var zones []*zone
 	for _, z := range m.zones {
-		d := z.scratch().demand(1)
-		draws += m.capLoad(&d.units, k)
+		zones = append(zones, z.scratch())
 	}
+	d := totalDemand(zones)
 	m.caps[k] = price
-	return draws
+	return m.capLoad(&d.units, k)
 }
 
 // scratch returns a copy in which other prices can be tried.

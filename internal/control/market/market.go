@@ -167,19 +167,7 @@ func (m *Market) rate() (sum float64) {
 }
 
 // demand is that of all zones, at the present prices.
-func (m *Market) demand() (sum demand) {
-	for _, z := range m.zones {
-		d := z.demand(1)
-		for p := range m.terms.Plans {
-			sum.units[p] += d.units[p]
-			sum.asked[p] += d.asked[p]
-			sum.gain[p] += d.gain[p]
-			sum.attempts[p] += d.attempts[p]
-			sum.standby[p] += d.standby[p]
-		}
-	}
-	return sum
-}
+func (m *Market) demand() demand { return totalDemand(m.zones) }
 
 // Attempts is how many requests a second attempt each plan.
 func (m *Market) Attempts() [choose.MaxPlans]float64 { return m.demand().attempts }

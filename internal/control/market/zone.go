@@ -57,7 +57,7 @@ type zone struct {
 	// own is its part of the sample, in which a bid stands for perShare times its share in requests a second.
 	own      []*bid
 	perShare float64
-	// few is a limited zone's own offers, if they are too few to be its part. Prices must hold for them too.
+	// few is its own offers, if they are too few to be its part. A limited zone's prices must hold for them too.
 	few []*bid
 	// wins is the requests a second that win each plan at the latest prices, by segment.
 	wins [][choose.MaxPlans]float64
@@ -116,10 +116,7 @@ func (m *Market) enter(zones []Zone) {
 			z.quotes = old[max(i, 0)].quotes
 		}
 		if z.own = from[z.Name]; len(z.own) < leastOwn {
-			if z.Limited {
-				z.few = z.own
-			}
-			z.own = nil
+			z.few, z.own = z.own, nil
 			for i := n % parts; i < len(m.bids); i += parts {
 				z.own = append(z.own, &m.bids[i])
 			}
@@ -206,15 +203,43 @@ func (z *zone) demand(stride int) (d demand) {
 			d.attempts[p] += z.wins[s][p] * z.segments[s].attempted[p]
 		}
 	}
-	if len(z.few) > 0 {
-		alone := z.scratch()
-		alone.sample(z.few, nil, z.Rate)
-		its := alone.demand(1)
+	if len(z.few) > 0 && z.Limited {
+		its := z.demandOfFew()
 		for p := range z.terms.Plans {
 			d.units[p], d.asked[p] = max(d.units[p], its.units[p]), max(d.asked[p], its.asked[p])
 		}
 	}
 	return d
+}
+
+func (z *zone) demandOfFew() demand {
+	alone := z.scratch()
+	alone.sample(z.few, nil, z.Rate)
+	return alone.demand(1)
+}
+
+// totalDemand is that of some zones together. A zone that is priced for the fleet's mix hides most of what only it asks for,
+// and its own offers may be too few to trust. So the sum is taken both ways, and the larger one counts.
+func totalDemand(zones []*zone) demand {
+	var priced, own demand
+	plus := func(a, b float64) float64 { return a + b }
+	for _, z := range zones {
+		d := z.demand(1)
+		if priced.combine(&d, plus); len(z.few) > 0 {
+			d = z.demandOfFew()
+		}
+		own.combine(&d, plus)
+	}
+	priced.combine(&own, math.Max)
+	return priced
+}
+
+func (d *demand) combine(other *demand, by func(a, b float64) float64) {
+	for p := range d.units {
+		d.units[p], d.asked[p] = by(d.units[p], other.units[p]), by(d.asked[p], other.asked[p])
+		d.gain[p], d.attempts[p] = by(d.gain[p], other.gain[p]), by(d.attempts[p], other.attempts[p])
+		d.standby[p] = by(d.standby[p], other.standby[p])
+	}
 }
 
 func (m *Market) add(d *demand, b *bid, plan int, rate float64) {

@@ -333,3 +333,32 @@ plans:
 		t.Errorf("under a limit of 20%%, the plan uses %.2f of its shard", used*cores)
 	}
 }
+
+func TestAShareOfACapHoldsForAPlanThatRunsOnlyInAThinZone(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, `
+pools: {model: {kind: opportunistic}}
+caps: {rows: 2000/s}
+plans:
+  light: {service: a, uses: {model: 20ms}, mode: live}
+  deep: {service: a, uses: {model: 20ms}, draws: {rows: 200}, mode: live}
+  b: {service: b, uses: {model: 20ms}, draws: {rows: 20}, mode: live}
+services: {a: {shares: {rows: 70%}}}`, "a", "a", "b")
+	only := func(plan string) func(*choose.Input) {
+		return func(in *choose.Input) {
+			in.Hints[0].Plan, in.Has = plan, func(name string) bool { return name == plan }
+		}
+	}
+	light, owner, other := w.tenants[0], w.tenants[1], w.tenants[2]
+	light.zone, light.rate, light.prepare = "wide", 700, only("light")
+	owner.zone, owner.rate, owner.prepare = "thin", 12, only("deep")
+	other.zone, other.rate = "wide", 200
+	w.reach = []cells.Reach{gatesIn("wide", "wide"), gatesIn("thin", "thin")}
+	w.reach[0].Cores, w.reach[1].Cores = 32, 4
+	w.run(30 * time.Second)
+	w.run(30 * time.Second)
+	own, others := 200*owner.attempts, 20*other.attempts
+	if own < 1100 || own > 1700 || others < 450 || others > 750 {
+		t.Errorf("the owner of 1,400 rows a second asks for %.0f, and the other service for %.0f", own, others)
+	}
+}
