@@ -653,10 +653,6 @@ def test_a_shared_pipeline_that_watches_keys_is_answered_though_the_plans_server
     assert share(redis, "dead", lambda s: s.transaction(lambda batch: batch.get("fill"), "fill"))[0] == []
 
 
-def open_bug(name):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/bug-{name}.md")
-
-
 def senders_of_a_joined_scan(agent, meanwhile, clients, first_page):
     """A plan gets the first page, and the second once baseline waits. Returns the clients that sent the second."""
     senders = []
@@ -727,8 +723,8 @@ def test_clients_that_start_from_other_nodes_may_have_other_clusters():
     assert first == same != other
 
 
-@open_bug("pipelined-first-page-splits-scan")
 @pytest.mark.usefixtures("pages")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/bug-pipelined-first-page-splits-scan.md")
 def test_a_scan_stays_on_the_server_that_gave_its_first_page_in_a_pipeline(agent, meanwhile, options, cluster):
     async def first_page(store):
         return (await store.pipeline().sscan("pages").execute())[0]
@@ -737,19 +733,19 @@ def test_a_scan_stays_on_the_server_that_gave_its_first_page_in_a_pipeline(agent
     assert senders_of_a_joined_scan(agent, meanwhile, clients, first_page) == ["plans"]
 
 
-@open_bug("shared-scans-first-page-keeps-error")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/bug-shared-scans-first-page-keeps-error.md")
 def test_a_shared_scan_of_one_server_is_answered_though_the_plans_pool_is_full(share, options):
     pool = redis.asyncio.Redis(**options).connection_pool
     pool.get_available_connection()
     assert share(redis.asyncio, {"connection_pool": pool}, lambda s: s.sscan("missing"))[0] == (0, [])
 
 
-@open_bug("shared-scans-first-page-keeps-error")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/bug-shared-scans-first-page-keeps-error.md")
 def test_a_shared_scans_first_page_is_answered_though_the_plans_server_is_dead(share):
     assert share(redis.asyncio, "dead", lambda s: s.sscan("missing"))[0] == (0, [])
 
 
-@open_bug("registered-sha-keeps-noscript")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/bug-registered-sha-keeps-noscript.md")
 def test_shared_work_runs_a_registered_script_by_its_hash_though_the_plans_server_lacks_it(share, options, cluster):
     text, kept = "return 'by its hash'", []
     with redis.Redis(**options) as primary:
