@@ -31,58 +31,29 @@ func (c *Cell) paid(j *job) {
 	}
 }
 
-// unconfirmed is a job that was given up, and is not known to have ended. A gate that is paused, or behind a stalled link, reads
-// the job before its cancellation, and may start it until finishBy. A backend that has stalled may run it at any time after that.
+// unconfirmed is a job that was given up with no word from its gate. A gate that is
+// paused, or behind a stalled link, reads the job before its cancellation, and may start it until finishBy.
 type unconfirmed struct {
 	order    *pb.Order
 	stage    int
 	share    float64
 	finishBy mono.Time
-	// host is nil once the job's connection is lost. id and gateDeadline are the job's.
-	host         *Host
-	id           uint64
-	gateDeadline int64
 }
 
 // paidLater is paid for such a job.
 func (c *Cell) paidLater(j *job) {
 	if p := j.part; len(p.draws()) > 0 {
-		c.unconfirmed = append(c.unconfirmed, unconfirmed{p.order.Order, int(p.step().Stage), p.Share, p.finishBy, j.host, j.id, j.gateDeadline})
+		c.unconfirmed = append(c.unconfirmed, unconfirmed{p.order.Order, int(p.step().Stage), p.Share, p.finishBy})
 	}
 }
 
-// mayRun reports whether the job's gate has yet to send a frame, after the deadline, that does not list it.
-func (u *unconfirmed) mayRun() bool {
-	return u.host != nil && (u.host.newest < u.gateDeadline || slices.Contains(u.host.lingering, u.id))
-}
-
-// checkUnconfirmed pays for the jobs that have ended, and asks after those that are overdue.
 func (c *Cell) checkUnconfirmed() {
 	c.unconfirmed = slices.DeleteFunc(c.unconfirmed, func(u unconfirmed) bool {
-		if c.now < u.finishBy {
-			return false
-		}
-		if !u.mayRun() || c.now.Sub(u.finishBy) >= mostLinger {
+		if c.now >= u.finishBy {
 			c.cfg.Quota.EndCall(c.now, u.order, u.stage, u.share)
-			return true
 		}
-		if h := u.host; h.pingedAt == 0 && c.now >= h.askAt {
-			h.pingedAt, h.askAt = c.now, c.now.Add(idleCheck)
-			c.fx.ToGate(h, &pb.ToGate{Ping: true})
-		}
-		return false
+		return c.now >= u.finishBy
 	})
-}
-
-// loseUnconfirmed stops awaiting word over a connection that has ended. The jobs that were last said to linger count for as long as any can.
-func (c *Cell) loseUnconfirmed(h *Host) {
-	for i := range c.unconfirmed {
-		if u := &c.unconfirmed[i]; u.host == h {
-			if u.host = nil; slices.Contains(h.lingering, u.id) {
-				u.finishBy = u.finishBy.Add(mostLinger)
-			}
-		}
-	}
 }
 
 func (p *part) draws() []*pb.Draw { return p.order.Stages[p.step().Stage].Draws }

@@ -96,49 +96,10 @@ func TestAJobThatItsGateMayYetStartCountsAgainstTheCapUntilItsDeadline(t *testin
 	}
 }
 
-// stalledCall returns a rig whose one call lies in a stalled backend, and that backend's gate.
-func stalledCall(t *testing.T) (r *rig, quota *calls, g *peer) {
-	r, quota = newRig(t), &calls{left: 1}
-	r.cfg.Quota = quota
-	r.onJob = func(h *Host, j *pb.Job) { g = r.gates[h.ID]; g.stalled = []uint64{j.Id} }
-	r.sendDrawing(1, 10)
-	return r, quota, g
-}
-
 func TestACallThatOutlastsItsDeadlineStillCountsAgainstTheCap(t *testing.T) {
-	for name, giveUp := range map[string]func(*rig, *peer){
-		"at its cutoff":    func(*rig, *peer) {},
-		"by its gate":      func(r *rig, g *peer) { r.wait(99 * ms); r.report(refusal(), g.ID) },
-		"by a paused gate": func(_ *rig, g *peer) { g.deaf = true },
-	} {
-		r, quota, g := stalledCall(t)
-		giveUp(r, g)
-		if r.wait(time.Second); quota.open != 1 {
-			t.Errorf("given up %s: the draw was counted as made while the backend could still make it", name)
-		}
-		g.stalled, g.pinged, g.deaf = nil, g.deaf, false
-		if r.wait(2 * idleCheck); quota.open != 0 || r.AwaitsPlans() {
-			t.Errorf("given up %s: after the backend's answer, %d calls are open", name, quota.open)
-		}
-	}
-}
-
-func TestABackendThatHangsDoesNotKeepTheCapForGood(t *testing.T) {
-	for _, lost := range []bool{false, true} {
-		r, quota, g := stalledCall(t)
-		if r.wait(time.Second); lost {
-			r.Lost(r.time, g.Host)
-		}
-		r.wait(mostLinger - time.Second)
-		before := quota.open
-		if r.wait(time.Second); before != 1 || quota.open != 0 || r.AwaitsPlans() {
-			t.Errorf("with its gate lost (%t), %d calls were open just before the bound, and %d after it", lost, before, quota.open)
-		}
-	}
-}
-
-func TestACallCountsAgainstTheCapHoweverLongItsBackendStalls(t *testing.T) {
-	r, quota, _ := stalledCall(t)
-	r.wait(mostLinger + time.Second)
-	knownbug.Shows(t, quota.open == 0, "a call's room is given back after mostLinger, with no proof that the call has ended")
+	r, quota := newRig(t), &calls{left: 1}
+	r.cfg.Quota = quota
+	r.sendDrawing(1, 10)
+	r.wait(time.Second)
+	knownbug.Shows(t, quota.open == 0, "a gate does not say when the handler of a job that was given up returns")
 }

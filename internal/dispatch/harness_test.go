@@ -46,8 +46,6 @@ type peer struct {
 	pinged bool
 	seen   uint64
 	jobs   []*pb.Job
-	// stalled has the jobs that were given up, and that its backend still holds.
-	stalled []uint64
 }
 
 func newRig(t *testing.T) *rig {
@@ -86,7 +84,6 @@ func skew(gate uint64) time.Duration { return time.Duration(gate) * time.Hour }
 func (r *rig) say(gate uint64, m *pb.FromGate) bool {
 	g := r.gates[gate]
 	m.Clock, m.Intake, m.Seen, m.Open, m.Spare = int64(r.time.Add(skew(gate))), g.intake, g.seen, 1, 1
-	m.Lingering = g.stalled
 	return r.FromGate(r.time, g.Host, m)
 }
 

@@ -39,7 +39,6 @@ type Host struct {
 	at              mono.Time // when owed was true
 	spare, variance float64
 	unseen          inTransit
-	lingering       []uint64
 
 	batching batching
 
@@ -54,8 +53,6 @@ type Host struct {
 	lastJob uint64
 	seen    uint64 // the last job that the gate has seen
 	sentAt  mono.Time
-	// askAt is when it may next be asked about unconfirmed jobs.
-	askAt mono.Time
 }
 
 // SetGates takes the directory's word on the cell's gates.
@@ -116,7 +113,6 @@ func (c *Cell) Lost(now mono.Time, h *Host) {
 			c.lose(j.part.order)
 		}
 	}
-	c.loseUnconfirmed(h)
 	c.checkService()
 }
 
@@ -145,9 +141,6 @@ func (c *Cell) FromGate(now mono.Time, h *Host, m *pb.FromGate) bool {
 	if i := slices.IndexFunc(h.jobs, func(j *job) bool { return j.id == m.Job }); i >= 0 {
 		c.jobNews(h.jobs[i], m)
 	}
-	if m.Pong && now < h.askAt {
-		c.checkUnconfirmed()
-	}
 	if revived {
 		c.checkService()
 	}
@@ -157,7 +150,7 @@ func (c *Cell) FromGate(now mono.Time, h *Host, m *pb.FromGate) bool {
 }
 
 func (h *Host) hear(now mono.Time, m *pb.FromGate) {
-	h.newest, h.seen, h.lingering = m.Clock, m.Seen, append(h.lingering[:0], m.Lingering...)
+	h.newest, h.seen = m.Clock, m.Seen
 	h.clock.Hear(now, mono.Time(m.Clock))
 	h.trip, h.intake, h.crowded = window(m.TripNs), m.Intake, m.Crowded
 	h.spare, h.variance = within(float64(m.Spare), leastSpare, float64(h.Cores)), within(float64(m.Variance), 0, maxVariance)

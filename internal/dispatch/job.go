@@ -38,7 +38,6 @@ func (c *Cell) bind(p *part, h *Host) {
 		Sent: int64(h.clock.Least(c.now)), FinishBy: int64(h.clock.Least(p.finishBy)), Rank: int64(h.clock.Least(rank)),
 		Call: p.request.call, Carries: p.request.carries, Replies: p.request.replies, Sole: len(h.site.hosts) == 1 && p.leg().booking != nil,
 	}
-	j.gateDeadline = m.FinishBy
 	c.passVersions(o, m)
 	if len(h.site.hosts) > 1 && p.maySend() && c.mayCopy(p) {
 		m.PatienceNs = int64(scale(h.trip, tripPatience) + leastPatience)
@@ -84,11 +83,7 @@ func (c *Cell) jobNews(j *job, m *pb.FromGate) {
 		c.stepDone(p, j.host, m)
 	case pb.JobNews_JOB_NEWS_REFUSED:
 		p.refusers, p.capped = append(p.refusers, j.host), p.exceeds(m.Slices)
-		if slices.Contains(m.Lingering, j.id) {
-			c.abandon(j)
-		} else {
-			c.unbind(j)
-		}
+		c.unbind(j)
 		c.placeAgain(p, j.host.site)
 	case pb.JobNews_JOB_NEWS_STUCK:
 		j.stuck = true

@@ -48,8 +48,6 @@ type job struct {
 	size   int
 	sentAt mono.Time
 	stuck  bool
-	// gateDeadline is its FinishBy, on its gate's clock.
-	gateDeadline int64
 	// granted is set while its client may still hand the call back.
 	granted *pb.Job
 	// joins is set if it shares a batch with the job before it, and so takes no core of its own.

@@ -49,9 +49,6 @@ const (
 	busyQuiet, idleQuiet = 25 * time.Millisecond, 250 * time.Millisecond
 	answerWithin         = 20 * time.Millisecond
 	busyCheck, idleCheck = 5 * time.Millisecond, 100 * time.Millisecond
-	// A job that is not known to have ended counts against its caps for at most mostLinger past
-	// its deadline, so that one backend that hangs cannot keep them from the others for good.
-	mostLinger = 30 * time.Second
 	// Finished orders are forgotten together, every forgetEvery, so that each does not wake the process.
 	forgetEvery = 20 * time.Millisecond
 	// A host's pace rests on its last few jobs, and is forgotten over paceMemory.

@@ -12,4 +12,4 @@
 
 **Test:** `TestAJobThatItsGateMayYetStartCountsAgainstTheCapUntilItsDeadline` in `internal/dispatch`.
 
-**Cost:** Such a draw keeps its room for the rest of its cutoff, and up to 100 ms more. A backend that stalls [could still run a call after its deadline](bug-stalled-backend-draws-late.md).
+**Cost:** Such a draw keeps its room for the rest of its cutoff, and up to 100 ms more. A backend that stalls [can still run a call after its deadline](bug-stalled-backend-draws-late.md).

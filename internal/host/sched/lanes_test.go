@@ -2,7 +2,6 @@ package sched
 
 import (
 	"math"
-	"slices"
 	"testing"
 	"time"
 
@@ -54,16 +53,4 @@ func TestAReclaimRefusesAWaitingJobThatNoLongerFits(t *testing.T) {
 	h.Reclaim(h.now, 200*ms)
 	h.wait(150 * ms)
 	h.expect("refuse 2")
-}
-
-func TestAJobThatWasGivenUpIsListedUntilItsHandlerReturns(t *testing.T) {
-	h := leased(t, Config{Cores: 1, Unsliced: true})
-	h.start(1, h.part(1, ms, 50*ms))
-	if h.wait(50 * ms); !slices.Equal(h.told.Lingering, []uint64{1}) {
-		t.Errorf("at the deadline the gate said %v", h.told)
-	}
-	h.done(1)
-	if h.Hear(h.now, 0, &pb.ToGate{Ping: true}); len(h.told.Lingering) > 0 {
-		t.Errorf("after the handler's return it said %v", h.told)
-	}
 }

@@ -108,11 +108,6 @@ func (s *Scheduler) tell(now mono.Time, l *lane, m *pb.FromGate) {
 	free, busy := s.freeToTell(now), 1-s.usage.idleShare(s.cfg.Cores)
 	m.Clock, m.Intake, m.Seen, m.TripNs = int64(now), l.told.intake, l.seen, int64(l.trip)
 	m.Crowded, m.Awaited = s.crowded && s.leaveAt == 0, slices.Clone(l.awaited)
-	for _, j := range s.jobs {
-		if j.aborted && j.lane == l {
-			m.Lingering = append(m.Lingering, j.key.Job)
-		}
-	}
 	m.Stolen, m.Squeezed = float32(s.starved.stolen), s.starved.squeezed
 	m.Spare = float32(s.usage.spareCores())
 	m.Variance = float32(spread * busy * float64(s.cfg.Cores) * s.usage.callTime().Seconds())

@@ -1776,8 +1776,6 @@ type FromGate struct {
 	Seen uint64 `protobuf:"varint,4,opt,name=seen,proto3" json:"seen,omitempty"`
 	// Earlier jobs that it does not, because they are large and later ones have overtaken them.
 	Awaited []uint64 `protobuf:"varint,60,rep,packed,name=awaited,proto3" json:"awaited,omitempty"`
-	// Jobs that were given up, and whose handlers have yet to return. A gate of 0.4 lists none.
-	Lingering []uint64 `protobuf:"varint,72,rep,packed,name=lingering,proto3" json:"lingering,omitempty"`
 	// In the first frame only: the key that seals this connection's grants.
 	GrantKey []byte `protobuf:"bytes,61,opt,name=grant_key,json=grantKey,proto3" json:"grant_key,omitempty"`
 	// To a client, alone: one more of its frames has arrived.
@@ -1875,13 +1873,6 @@ func (x *FromGate) GetSeen() uint64 {
 func (x *FromGate) GetAwaited() []uint64 {
 	if x != nil {
 		return x.Awaited
-	}
-	return nil
-}
-
-func (x *FromGate) GetLingering() []uint64 {
-	if x != nil {
-		return x.Lingering
 	}
 	return nil
 }
@@ -2327,14 +2318,13 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\x04zone\x18K \x01(\tR\x04zone\x1a;\n" +
 	"\rVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc3\x05\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa5\x05\n" +
 	"\bFromGate\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12\x12\n" +
 	"\x04gate\x18\x02 \x01(\x06R\x04gate\x12&\n" +
 	"\x06intake\x18\x03 \x01(\x0e2\x0e.ebb.v1.IntakeR\x06intake\x12\x12\n" +
 	"\x04seen\x18\x04 \x01(\x04R\x04seen\x12\x18\n" +
-	"\aawaited\x18< \x03(\x04R\aawaited\x12\x1c\n" +
-	"\tlingering\x18H \x03(\x04R\tlingering\x12\x1b\n" +
+	"\aawaited\x18< \x03(\x04R\aawaited\x12\x1b\n" +
 	"\tgrant_key\x18= \x01(\fR\bgrantKey\x12\x18\n" +
 	"\areceipt\x18> \x01(\bR\areceipt\x12\x12\n" +
 	"\x04open\x18\x05 \x01(\rR\x04open\x12\x1d\n" +
