@@ -2,7 +2,27 @@
 
 Testers' cases are kept outside this repository: 141 for the bugs of 0.4, 153 older ones, and 13 older scripts.
 
-## At 9bb5e0a1, the last change to the product
+## On the last code
+
+All 294 ran at ee06f9b1. The 141 and eight others ran again at 88a0311e, which only [undoes one fix](bugs/bug-stalled-backend-draws-late.md), and is the last change to the product. Each run had a shared VM of four cores, some of which lost much time to the hypervisor. The 13 scripts were not run.
+
+Of the 141, **135 hold in each run, and 138 in at least one**. Of the 153, 132 held in the first run, and five more in the second.
+
+| Case | First run | Second run |
+|---|---|---|
+| `distant-redis-never-gets-a-connection` | **Shows its bug**, with 92% of requests `starved` | Holds |
+| `dark-plan-crowds-out-live-plan` | Holds | **Shows its bug**: the live plan fell from 35% to 12%, with 35% of requests `starved` |
+| `reason-hides-dropped-plan` | **Shows its bug**: 2 of 7,430 said `capped` after part of the plan had run, which the manual allows | Holds |
+| `local-stage-spends-cpu-quota`, `targeted-plan-escapes-guardrail`, `waits-on-streams-not-rationed`, `status-shows-waste-with-none`, `dark-never-runs-beside-sharded-plan`, `one-outlier-brings-harmful-plan-back` | Could not test | Hold |
+| `large-read-taken-for-distance`, `gates-own-codec-holds-baseline` | Hold | Could not test |
+| `baseline-waits-on-its-own-worker`, `idle-connections-hold-workers`, `slow-spell-kills-plan` | Could not test: too little extra work ran | The same |
+| `records-lost-pages-with-nothing-lost` | Could not test: the VMs had no Prometheus | The same |
+| `closed-cap-pages`, `endpoint-label-collides`, `rollout-ignores-min-ready`, `rollout-takes-second-voter` | Could not test: they had no Prometheus or etcd | Not run |
+| The eleven in the next table | As there | The two of the 141 are as there |
+
+Before that, 21 of the 141 ran on a crowded machine, and four could not test. Two of those four could not at 9b1c04e7 either, on that machine. All four hold above.
+
+## At 9bb5e0a1
 
 Each ran once. Most shared four cores with one other case.
 

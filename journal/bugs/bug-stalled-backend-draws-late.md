@@ -9,6 +9,6 @@
 **Tried, and undone:** [A patch](../../bench/patches/lingering-jobs.patch) has each frame from a gate list the jobs that were given up and whose handlers still run. The dispatcher counts such a job until a frame from after its deadline omits it, for at most 30 s, and pings the gate meanwhile. Two testers' cases then stayed within the cap, and gates and relays of 0.4 still worked beside it.
 
 But the kept schedule `random-11110192` then broke a window in nine pairs, with 1.09% of one zone's baseline replies over the limit. It holds without the patch. That may be chance, since any new message changes a whole simulated run, but there was no time to find out.
-The patch would also let a stalled backend keep the whole cap from healthy hosts for 30 s, and leave longer stalls open.
+A tester also broke it: replicas that stalled for 2 s and then died kept the cap from healthy ones for 30 s, and enhanced replies fell from 35 a second to 1 or 2.
 
 **Test:** `TestACallThatOutlastsItsDeadlineStillCountsAgainstTheCap` in `internal/dispatch` is expected to fail.
