@@ -110,10 +110,9 @@ func (s *tiers) serve(ctx context.Context, name, method string, in []byte) ([]by
 
 var errTransient = errors.New("the next tier is not ready")
 
-// isTransient is true too for a forwarded call that ran out of time, but not for one that its dispatcher has called late.
+// isTransient is true too for a forwarded call that was late, which is tried again as a late plan is.
 func isTransient(err error) bool {
-	text := err.Error()
-	return strings.Contains(text, errTransient.Error()) || strings.Contains(text, codes.DeadlineExceeded.String()) && strings.HasSuffix(text, "ended as late")
+	return strings.Contains(err.Error(), errTransient.Error()) || strings.HasSuffix(err.Error(), "ended as late")
 }
 
 func invoke[O any](ctx context.Context, f func(context.Context, string, any, any, ...O) error, method string, in []byte) ([]byte, error) {

@@ -172,7 +172,7 @@ A tester, which is a model and wrote none of them, read the changes from 1b4cd41
 
 ## The bug round
 
-A fifth reviewer, which is a model and wrote none of them, read the changed and new tests in `git diff 9b1c04e7 22160867` and in 5e54bde9, and the last column above. The first three rows are as it found them, and have since been mended with its changes.
+A fifth reviewer, which is a model and wrote none of them, read the changed and new tests in `git diff 9b1c04e7 22160867` and in 5e54bde9, and the last column above. The first three rows are as it found them. The second and third have since been mended with its changes. Its change to `runOn` was undone, since a dispatcher rightly called a forwarded call late on a starved machine, and the test failed. So that helper is still narrower.
 
 | Test | Verdict | Why |
 |---|---|---|
