@@ -4,7 +4,7 @@ package knownbug
 import "testing"
 
 // Shows ends the test of an open bug. It skips the test while the bug shows, and fails it once the bug is gone,
-// so that the test becomes an ordinary one and the bug leaves the README's known issues.
+// so that the test becomes an ordinary one and the bug leaves the known issues.
 func Shows(t testing.TB, shows bool, how string) {
 	t.Helper()
 	if shows {

@@ -51,17 +51,17 @@ func read(t *testing.T, project fs.FS, name string) string {
 
 func TestTheManualNamesEveryTestThatIsExpectedToFail(t *testing.T) {
 	project := os.DirFS("../../..")
-	readme, guarantees := read(t, project, "README.md"), read(t, project, "docs/guarantees.md")
+	issues, guarantees := read(t, project, "docs/known-issues.md"), read(t, project, "docs/guarantees.md")
 	limits, _, _ := strings.Cut(guarantees, "## How they are checked")
 	tests, named := projectTests(t, project), map[string]bool{}
-	for _, match := range testName.FindAllStringSubmatch(readme+limits, -1) {
+	for _, match := range testName.FindAllStringSubmatch(issues+limits, -1) {
 		if named[match[1]] = true; !tests[match[1]] {
 			t.Errorf("the manual names %s, which is no test that is expected to fail", match[1])
 		}
 	}
 	for test, expected := range tests {
 		if expected && !named[test] {
-			t.Errorf("%s is expected to fail, and neither the README nor the guarantees name it", test)
+			t.Errorf("%s is expected to fail, and neither the known issues nor the guarantees name it", test)
 		}
 	}
 }
