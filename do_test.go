@@ -3,6 +3,7 @@ package ebb_test
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"slices"
 	"strings"
 	"testing"
@@ -14,13 +15,13 @@ import (
 
 	"github.com/lanternfeed/ebb"
 	"github.com/lanternfeed/ebb/ebbtest"
-	"github.com/lanternfeed/ebb/internal/base/slowtest"
 )
 
 func TestMain(m *testing.M) {
-	slowtest.Overlap()
 	goleak.VerifyTestMain(m)
 }
+
+var silent = slog.New(slog.DiscardHandler)
 
 type planFunc = func(context.Context) (string, error)
 

@@ -25,11 +25,7 @@ func (c Config) DialBackend(ctx context.Context, _, addr string) (net.Conn, erro
 func (c Config) DialBackendShowing(ctx context.Context, addr string, show func(syscall.RawConn)) (net.Conn, error) {
 	plain := c.toBackend()
 	plain.patient, plain.show = true, show
-	conn, err := plain.dialTCP(ctx, withHost(addr))
-	if err != nil {
-		return nil, err
-	}
-	return conn, nil
+	return plain.dialTCP(ctx, withHost(addr))
 }
 
 // BackendGRPCClient is GRPCClient for a model server. Each of its connections goes through wrap.

@@ -4,6 +4,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 )
 
 // maxCrowd is the most connections that a gRPC or HTTP port keeps, however many files are allowed.
@@ -13,7 +14,7 @@ const maxCrowd = 1 << 14
 // disk have theirs. To take one more connection it closes the one that it has left longest without a
 // word. Were it to refuse the new one, those that leak connections would shut everyone else out.
 type crowd struct {
-	*net.TCPListener
+	net.Listener
 	limit int
 	turns atomic.Uint64
 
@@ -21,16 +22,16 @@ type crowd struct {
 	guests map[*guest]struct{}
 }
 
-func newCrowd(l *net.TCPListener, files uint64) *crowd {
-	return &crowd{TCPListener: l, limit: int(min(files/4, maxCrowd)), guests: map[*guest]struct{}{}}
+func newCrowd(l net.Listener, files uint64) *crowd {
+	return &crowd{Listener: l, limit: int(min(files/4, maxCrowd)), guests: map[*guest]struct{}{}}
 }
 
 func (c *crowd) Accept() (net.Conn, error) {
-	conn, err := c.AcceptTCP()
+	conn, err := c.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
-	g := &guest{TCPConn: conn, of: c}
+	g := &guest{stream: conn.(stream), of: c}
 	g.turn.Store(c.turns.Add(1))
 	if stale := c.admit(g); stale != nil {
 		_ = stale.Close()
@@ -53,22 +54,29 @@ func (c *crowd) admit(g *guest) (stale *guest) {
 	return stale
 }
 
+// stream is a *net.TCPConn, except on virtual time.
+type stream interface {
+	net.Conn
+	syscall.Conn
+	CloseWrite() error
+}
+
 type guest struct {
-	*net.TCPConn
+	stream
 	of   *crowd
 	turn atomic.Uint64 // of its last Write
 }
 
 func (g *guest) Write(p []byte) (int, error) {
 	g.turn.Store(g.of.turns.Add(1))
-	return g.TCPConn.Write(p)
+	return g.stream.Write(p)
 }
 
 func (g *guest) Close() error {
 	g.of.mu.Lock()
 	delete(g.of.guests, g)
 	g.of.mu.Unlock()
-	return g.TCPConn.Close()
+	return g.stream.Close()
 }
 
 // wrapping is a listener whose connections are wrapped.

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/lanternfeed/ebb/internal/base/virtual"
 )
 
 // MaxBacklog is how many bytes a connection holds for a peer that is not
@@ -47,8 +49,11 @@ type nonblocking struct {
 	limitUnsent sync.Once
 }
 
-func newNonblocking(c *net.TCPConn) (net.Conn, error) {
-	raw, err := c.SyscallConn()
+func newNonblocking(c net.Conn) (net.Conn, error) {
+	if virtual.On() {
+		return c, nil
+	}
+	raw, err := c.(*net.TCPConn).SyscallConn()
 	if err != nil {
 		return nil, errors.Join(err, c.Close())
 	}

@@ -20,7 +20,7 @@ func TestDialedConnectionsGiveUpOnASilentPeer(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer conn.Close()
-	file, err := conn.File()
+	file, err := conn.(*net.TCPConn).File()
 	if err != nil {
 		t.Fatal(err)
 	}

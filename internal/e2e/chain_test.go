@@ -1,4 +1,4 @@
-package ebb_test
+package e2e_test
 
 import (
 	"context"

@@ -1,4 +1,4 @@
-package ebb_test
+package e2e_test
 
 import (
 	"context"
@@ -25,7 +25,7 @@ import (
 	"github.com/lanternfeed/ebb"
 	"github.com/lanternfeed/ebb/ebbgrpc"
 	"github.com/lanternfeed/ebb/gate"
-	"github.com/lanternfeed/ebb/internal/base/slowtest"
+	"github.com/lanternfeed/ebb/internal/base/bubble"
 	"github.com/lanternfeed/ebb/internal/ops/server"
 	"github.com/lanternfeed/ebb/lane"
 	"github.com/lanternfeed/ebb/transport"
@@ -206,98 +206,99 @@ func (h hooked) until(what, want string, reason ebb.Reason, plan func(context.Co
 }
 
 func TestCallsGoAsTheyDoUnderGRPC(t *testing.T) {
-	slowtest.Sweep(t)
-	t.Parallel()
-	outer, inner := serverNote("outer"), serverNote("inner")
-	callers := []grpc.UnaryClientInterceptor{clientNote("outer"), clientNote("inner")}
+	bubble.Test(t, func(t *testing.T) {
+		outer, inner := serverNote("outer"), serverNote("inner")
+		callers := []grpc.UnaryClientInterceptor{clientNote("outer"), clientNote("inner")}
 
-	l, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	plain := grpc.NewServer(grpc.ChainUnaryInterceptor(outer, inner), grpc.StatsHandler(tracer{}))
-	health.RegisterHealthServer(plain, witness{})
-	go func() { _ = plain.Serve(l) }()
-	defer plain.Stop()
-	reference, err := grpc.NewClient(l.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()),
-		grpc.WithChainUnaryInterceptor(callers...), grpc.WithStatsHandler(tracer{client: true}))
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer reference.Close()
-
-	laneListener, err := transport.Config{}.Listen("")
-	if err != nil {
-		t.Fatal(err)
-	}
-	laneServer := lane.NewServer(func(ctx context.Context, in any, info *grpc.UnaryServerInfo, next grpc.UnaryHandler) (any, error) {
-		return outer(ctx, in, info, func(ctx context.Context, in any) (any, error) { return inner(ctx, in, info, next) })
-	}, tracer{})
-	health.RegisterHealthServer(laneServer, witness{})
-	go func() { _ = laneServer.Serve(laneListener) }()
-	defer laneServer.Close()
-	overLane := lane.Dial(transport.Config{}, laneListener.Addr().String(), lane.WithInterceptors(callers...), lane.WithStatsHandler(tracer{client: true}))
-	defer overLane.Close()
-
-	h := startHooked(t, append(callers, ebbgrpc.Client())...)
-	h.startGate("store", outer, inner)
-	next := h.client.Forward(ebb.Hop{Pool: "store", Cost: time.Millisecond})
-	var forwarded atomic.Value
-	h.startGate("model", func(ctx context.Context, in any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-		if name, ok := strings.CutPrefix(in.(*health.HealthCheckRequest).Service, "forward "); ok {
-			forwarded.Store(probe(ctx, next, name))
+		l, err := transport.Config{}.Listen("")
+		if err != nil {
+			t.Fatal(err)
 		}
-		return handler(ctx, in)
-	}, outer, inner)
-
-	for name := range probes {
-		want := probe(t.Context(), reference, name)
-		t.Log(name, ": ", want)
-		if got := probe(t.Context(), overLane, name); got != want {
-			t.Errorf("%s, over a lane:\n got %s\nwant %s", name, got, want)
+		plain := grpc.NewServer(grpc.ChainUnaryInterceptor(outer, inner), grpc.StatsHandler(tracer{}))
+		health.RegisterHealthServer(plain, witness{})
+		go func() { _ = plain.Serve(l) }()
+		defer plain.Stop()
+		reference, err := grpc.NewClient("passthrough:///"+l.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()),
+			grpc.WithContextDialer(func(ctx context.Context, addr string) (net.Conn, error) { return transport.Config{}.Dial(ctx, addr) }),
+			grpc.WithChainUnaryInterceptor(callers...), grpc.WithStatsHandler(tracer{client: true}))
+		if err != nil {
+			t.Fatal(err)
 		}
-		h.until(name+", to a stage", want, "", func(ctx context.Context) string { return probe(ctx, ebb.Stage(ctx, "model"), name) })
-		h.until(name+", forwarded", want, "", func(ctx context.Context) string {
-			_, _ = health.NewHealthClient(ebb.Stage(ctx, "model")).Check(ctx, &health.HealthCheckRequest{Service: "forward " + name})
-			return fmt.Sprint(forwarded.Load())
-		})
-	}
+		defer reference.Close()
+
+		laneListener, err := transport.Config{}.Listen("")
+		if err != nil {
+			t.Fatal(err)
+		}
+		laneServer := lane.NewServer(func(ctx context.Context, in any, info *grpc.UnaryServerInfo, next grpc.UnaryHandler) (any, error) {
+			return outer(ctx, in, info, func(ctx context.Context, in any) (any, error) { return inner(ctx, in, info, next) })
+		}, tracer{})
+		health.RegisterHealthServer(laneServer, witness{})
+		go func() { _ = laneServer.Serve(laneListener) }()
+		defer laneServer.Close()
+		overLane := lane.Dial(transport.Config{}, laneListener.Addr().String(), lane.WithInterceptors(callers...), lane.WithStatsHandler(tracer{client: true}))
+		defer overLane.Close()
+
+		h := startHooked(t, append(callers, ebbgrpc.Client())...)
+		h.startGate("store", outer, inner)
+		next := h.client.Forward(ebb.Hop{Pool: "store", Cost: time.Millisecond})
+		var forwarded atomic.Value
+		h.startGate("model", func(ctx context.Context, in any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+			if name, ok := strings.CutPrefix(in.(*health.HealthCheckRequest).Service, "forward "); ok {
+				forwarded.Store(probe(ctx, next, name))
+			}
+			return handler(ctx, in)
+		}, outer, inner)
+
+		for name := range probes {
+			want := probe(t.Context(), reference, name)
+			t.Log(name, ": ", want)
+			if got := probe(t.Context(), overLane, name); got != want {
+				t.Errorf("%s, over a lane:\n got %s\nwant %s", name, got, want)
+			}
+			h.until(name+", to a stage", want, "", func(ctx context.Context) string { return probe(ctx, ebb.Stage(ctx, "model"), name) })
+			h.until(name+", forwarded", want, "", func(ctx context.Context) string {
+				_, _ = health.NewHealthClient(ebb.Stage(ctx, "model")).Check(ctx, &health.HealthCheckRequest{Service: "forward " + name})
+				return fmt.Sprint(forwarded.Load())
+			})
+		}
+	})
 }
 
 func TestInterceptorsCannotHideOrRetryAFailure(t *testing.T) {
-	slowtest.Sweep(t)
-	t.Parallel()
-	h := startHooked(t, func(ctx context.Context, method string, in, out any, cc *grpc.ClientConn, next grpc.UnaryInvoker, opts ...grpc.CallOption) error {
-		opts = append(opts, grpc.UseCompressor(gzip.Name))
-		switch ctx.Value(noteKey{}) {
-		case "swallow":
-			_ = next(ctx, method, in, out, cc, opts...)
-			return nil
-		case "retry":
-			_ = next(ctx, method, in, out, cc, opts...)
-			return next(ctx, method, new(health.HealthCheckRequest), out, cc, opts...)
-		case "cache":
-			return nil
-		}
-		return next(ctx, method, in, out, cc, opts...)
-	})
-	h.startGate("model")
-	for trick, want := range map[string]codes.Code{"swallow": codes.NotFound, "retry": codes.FailedPrecondition} {
-		h.until(trick, want.String(), "failed", func(ctx context.Context) string {
-			_, err := health.NewHealthClient(ebb.Stage(ctx, "model")).Check(context.WithValue(ctx, noteKey{}, trick), &health.HealthCheckRequest{Service: "fail"})
-			return status.Code(err).String()
-		})
-	}
-	chain := func(trick string) func(context.Context) string {
-		return func(ctx context.Context) string {
-			var outs [2]health.HealthCheckResponse
-			step := func(i int, carry ...string) ebb.Step {
-				return ebb.Step{Stage: "model", Method: health.Health_Check_FullMethodName, In: new(health.HealthCheckResponse), Out: &outs[i], Carry: carry}
+	bubble.Test(t, func(t *testing.T) {
+		h := startHooked(t, func(ctx context.Context, method string, in, out any, cc *grpc.ClientConn, next grpc.UnaryInvoker, opts ...grpc.CallOption) error {
+			opts = append(opts, grpc.UseCompressor(gzip.Name))
+			switch ctx.Value(noteKey{}) {
+			case "swallow":
+				_ = next(ctx, method, in, out, cc, opts...)
+				return nil
+			case "retry":
+				_ = next(ctx, method, in, out, cc, opts...)
+				return next(ctx, method, new(health.HealthCheckRequest), out, cc, opts...)
+			case "cache":
+				return nil
 			}
-			err := ebb.Chain(context.WithValue(ctx, noteKey{}, trick), step(0), step(1, "status"))
-			return fmt.Sprint(outs[0].Status, outs[1].Status, err == nil)
+			return next(ctx, method, in, out, cc, opts...)
+		})
+		h.startGate("model")
+		for trick, want := range map[string]codes.Code{"swallow": codes.NotFound, "retry": codes.FailedPrecondition} {
+			h.until(trick, want.String(), "failed", func(ctx context.Context) string {
+				_, err := health.NewHealthClient(ebb.Stage(ctx, "model")).Check(context.WithValue(ctx, noteKey{}, trick), &health.HealthCheckRequest{Service: "fail"})
+				return status.Code(err).String()
+			})
 		}
-	}
-	h.until("a compressed chain", "SERVING SERVING true", "enhanced", chain(""))
-	h.until("a chain cut short", "UNKNOWN UNKNOWN false", "failed", chain("cache"))
+		chain := func(trick string) func(context.Context) string {
+			return func(ctx context.Context) string {
+				var outs [2]health.HealthCheckResponse
+				step := func(i int, carry ...string) ebb.Step {
+					return ebb.Step{Stage: "model", Method: health.Health_Check_FullMethodName, In: new(health.HealthCheckResponse), Out: &outs[i], Carry: carry}
+				}
+				err := ebb.Chain(context.WithValue(ctx, noteKey{}, trick), step(0), step(1, "status"))
+				return fmt.Sprint(outs[0].Status, outs[1].Status, err == nil)
+			}
+		}
+		h.until("a compressed chain", "SERVING SERVING true", "enhanced", chain(""))
+		h.until("a chain cut short", "UNKNOWN UNKNOWN false", "failed", chain("cache"))
+	})
 }
