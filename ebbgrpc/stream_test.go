@@ -38,7 +38,7 @@ func (s scripted) Watch(_ *health.HealthCheckRequest, stream health.Health_Watch
 }
 
 func TestAStreamCountsWhileItIsWorkedOn(t *testing.T) {
-	g := must(gate.New(gate.Config{Pool: "model", Slots: 4}))
+	g := must(gate.New(gate.Config{Pool: "model", NoInterceptors: true, Slots: 4}))
 	defer g.Close()
 	server, l := grpc.NewServer(ebbgrpc.ServerOptions(g)...), must(net.Listen("tcp", "127.0.0.1:0"))
 	handler := scripted{steps: make(chan func(health.Health_WatchServer))}

@@ -55,9 +55,13 @@ type Config struct {
 	// KeepFree is how many of the Slots are kept for baseline.
 	KeepFree int
 
-	// Interceptors, outermost first, and StatsHandlers apply to the gRPC calls of extra work, as those
-	// of a grpc.Server would. OpenTelemetry's otelgrpc is a stats handler.
-	Interceptors  []grpc.UnaryServerInterceptor
+	// Interceptors, outermost first, apply to the gRPC calls of extra work. Those of your grpc.Server do
+	// not, so give them here too, above all any that authenticate. Until you do, or set
+	// NoInterceptors, the gate refuses every gRPC call. HTTP handlers bring their own middleware.
+	Interceptors []grpc.UnaryServerInterceptor
+	// NoInterceptors says that the gRPC handlers need none. EBB_NO_INTERCEPTORS=true says so too.
+	NoInterceptors bool
+	// StatsHandlers, such as OpenTelemetry's otelgrpc, observe the gRPC calls of extra work.
 	StatsHandlers []stats.Handler
 
 	// Standby keeps the gate unannounced until Ready, for a server that must warm up.

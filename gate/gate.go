@@ -4,15 +4,14 @@
 // Register the same services on the gate as on the server, tell the gate of each
 // baseline call (ebbgrpc and ebbhttp do), and call Yield between slices of work:
 //
-//	g, err := gate.New(gate.Config{Pool: "features", Relays: relays})
-//	server := grpc.NewServer(ebbgrpc.ServerOptions(g)...)
+//	g, err := gate.New(gate.Config{Pool: "features", Relays: relays, Interceptors: interceptors})
+//	server := grpc.NewServer(append(ebbgrpc.ServerOptions(g), grpc.ChainUnaryInterceptor(interceptors...))...)
 //	pb.RegisterFeaturesServer(server, impl)
 //	pb.RegisterFeaturesServer(g, impl)
 package gate
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -23,8 +22,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"google.golang.org/grpc"
 
 	"github.com/lanternfeed/ebb/internal/base/extra"
 	"github.com/lanternfeed/ebb/internal/base/failure"
@@ -118,7 +115,7 @@ func New(cfg Config) (*Gate, error) {
 	g.host.ID, g.host.Pool, g.host.Shard, g.host.Version = rand.Uint64()|1, cfg.Pool, cfg.Shard, cfg.Version
 	g.host.CPU, g.host.Timed = owncpu.Used, !g.host.Unsliced
 	g.host.Admits = func(plan string) bool { return g.escapes.Admit(plan) == nil }
-	g.services.Interceptors, g.services.Stats = cfg.Interceptors, cfg.StatsHandlers
+	g.services.Interceptors, g.services.Stats, g.services.Refusal = cfg.Interceptors, cfg.StatsHandlers, cfg.refusal()
 	g.sched = sched.New(mono.Now(), g.host, effects{g}, g.meter)
 	g.load = g.sched.Load()
 	g.census = newCensus(g.load, g.nudge)
@@ -145,16 +142,6 @@ func New(cfg Config) (*Gate, error) {
 
 // Addr is the address that the gate announces.
 func (g *Gate) Addr() string { return g.addr }
-
-// RegisterService offers a generated service's unary methods as extra work.
-func (g *Gate) RegisterService(desc *grpc.ServiceDesc, impl any) {
-	g.services.RegisterService(desc, impl)
-}
-
-// HandleOpaque answers every method that no registered service has, undecoded.
-func (g *Gate) HandleOpaque(f func(ctx context.Context, method string, in []byte) ([]byte, error)) {
-	g.services.HandleOpaque(f)
-}
 
 // Ready announces a gate that was started on Standby.
 func (g *Gate) Ready() {

@@ -37,7 +37,7 @@ func leasedGateOf(t testing.TB, cores int, handle func(ctx context.Context) erro
 }
 
 func freshGate(t testing.TB, cores int, handle func(ctx context.Context) error) *Gate {
-	g, err := New(Config{Pool: "p", Cores: cores, Logger: slog.New(slog.DiscardHandler)})
+	g, err := New(Config{Pool: "p", NoInterceptors: true, Cores: cores, Logger: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -16,7 +16,7 @@ import (
 func TestAServerWithOneWorkerThatManyPlansShareIsNotCountedByItsSlots(t *testing.T) {
 	slowtest.Sweep(t)
 	const slots, plans = 8, 40
-	g, err := New(Config{Pool: "p", Slots: slots, Logger: slog.New(slog.DiscardHandler)})
+	g, err := New(Config{Pool: "p", NoInterceptors: true, Slots: slots, Logger: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		t.Fatal(err)
 	}

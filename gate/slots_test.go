@@ -12,7 +12,7 @@ import (
 )
 
 func TestAdmitWaitsForTheSlotThatExtraWorkHas(t *testing.T) {
-	g, err := New(Config{Pool: "p", Slots: 2, KeepFree: 1, Logger: slog.New(slog.DiscardHandler)})
+	g, err := New(Config{Pool: "p", NoInterceptors: true, Slots: 2, KeepFree: 1, Logger: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -109,7 +109,7 @@ func (h *Host) startBatcher(ctx context.Context) {
 
 func (h *Host) startGate(cfg gate.Config) (err error) {
 	standby := cfg.Standby
-	cfg.Standby, cfg.Cores = true, h.cfg.Cores
+	cfg.Standby, cfg.Cores, cfg.NoInterceptors = true, h.cfg.Cores, true
 	if h.gate, err = gate.New(cfg); err != nil {
 		return err
 	}

@@ -75,7 +75,7 @@ func runHosts() {
 	join(func(s setup) (lanes []string) {
 		var servers []string
 		for range s.Count {
-			cfg := gate.Config{Pool: "echo", Relays: []string{s.Relay}, Logger: quiet, Transport: transport.FromEnv()}
+			cfg := gate.Config{Pool: "echo", NoInterceptors: true, Relays: []string{s.Relay}, Logger: quiet, Transport: transport.FromEnv()}
 			if s.Work.Burn == 0 {
 				cfg.Slots = 32
 			}

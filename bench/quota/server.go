@@ -68,7 +68,7 @@ func (c *serveCmd) Run() error {
 		live[i] = list(1 << 10 / nodeBytes)
 	}
 	defer runtime.KeepAlive(live)
-	g, err := gate.New(gate.Config{Pool: "server", Relays: []string{c.Relay}, Logger: slog.New(slog.DiscardHandler)})
+	g, err := gate.New(gate.Config{Pool: "server", NoInterceptors: true, Relays: []string{c.Relay}, Logger: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		return err
 	}

@@ -45,7 +45,7 @@ func TestATraceReachesTheGate(t *testing.T) {
 	node := must(server.Start(server.Config{Controller: true, Relay: true, Bootstrap: true, DataDir: t.TempDir(), InitialConfig: []byte(config), Logger: quiet}))
 	defer node.Close()
 	relays := []string{node.RelayAddr()}
-	g := must(gate.New(gate.Config{Pool: "model", Slots: 8, Relays: relays, Logger: quiet, StatsHandlers: []stats.Handler{otelgrpc.NewServerHandler()}}))
+	g := must(gate.New(gate.Config{Pool: "model", NoInterceptors: true, Slots: 8, Relays: relays, Logger: quiet, StatsHandlers: []stats.Handler{otelgrpc.NewServerHandler()}}))
 	defer g.Close()
 	healthpb.RegisterHealthServer(g, health.NewServer())
 	ebbhttp.Register(g, otelhttp.NewHandler(http.NotFoundHandler(), "model"))

@@ -21,7 +21,7 @@ func BenchmarkCoverageByClient(b *testing.B) {
 	for _, padding := range []int{1 << 10, 256 << 10} {
 		b.Run(fmt.Sprint(padding>>10, "KiB"), func(b *testing.B) {
 			at := startPilot(b, writeFile(b, "ebb.yaml", "pools: {model: {kind: opportunistic}}\nplans: {grpc: {uses: {model: 22ms}, mode: live}}\n"), transport.Config{})
-			g := must(gate.New(gate.Config{Pool: "model", Slots: 32, Relays: []string{at.Relay}, Logger: quiet}))
+			g := must(gate.New(gate.Config{Pool: "model", NoInterceptors: true, Slots: 32, Relays: []string{at.Relay}, Logger: quiet}))
 			defer g.Close()
 			g.HandleOpaque(func(context.Context, string, []byte) ([]byte, error) {
 				time.Sleep(22 * time.Millisecond)

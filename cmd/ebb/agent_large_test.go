@@ -27,7 +27,7 @@ plans: {grpc: {uses: {model: 1ms}, mode: live}, better: {uses: {model: 1ms}, mod
 endpoints: {grpc: {cutoff: 3s, allow_slower_p99: true}, home: {cutoff: 3s, allow_slower_p99: true}}
 `
 	at, agent := startPilot(t, writeFile(t, "ebb.yaml", config), transport.Config{}), freeAddr()
-	g := must(gate.New(gate.Config{Pool: "model", Slots: 8, Relays: []string{at.Relay}, Logger: quiet}))
+	g := must(gate.New(gate.Config{Pool: "model", NoInterceptors: true, Slots: 8, Relays: []string{at.Relay}, Logger: quiet}))
 	defer g.Close()
 	g.HandleOpaque(func(_ context.Context, _ string, request []byte) ([]byte, error) { return request, nil })
 	ebbhttp.Register(g, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { _, _ = w.Write(must(io.ReadAll(r.Body))) }))

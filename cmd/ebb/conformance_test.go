@@ -152,7 +152,7 @@ func (s *suite) noneEnhanced(what string) {
 // startGate starts one that answers with its name and the request, after some time. With none, its handler fails.
 func (s *suite) startGate(pool, shard string, takes time.Duration) *gate.Gate {
 	slots := cmp.Or(map[string]int{"narrow": 1, "booked": 1}[pool], 64)
-	g := must(gate.New(gate.Config{Pool: pool, Shard: shard, Slots: slots, Version: "v7", Relays: []string{s.at.Relay}, Logger: quiet}))
+	g := must(gate.New(gate.Config{Pool: pool, NoInterceptors: true, Shard: shard, Slots: slots, Version: "v7", Relays: []string{s.at.Relay}, Logger: quiet}))
 	s.Cleanup(func() { g.Close() })
 	if pool == "web" {
 		ebbhttp.Register(g, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

@@ -76,7 +76,7 @@ type replica struct {
 }
 
 func startReplica(t testing.TB, as transport.Config, relays ...string) *replica {
-	r := &replica{Gate: must(gate.New(gate.Config{Pool: "model", Slots: 4, Relays: relays, Transport: as, Logger: quiet}))}
+	r := &replica{Gate: must(gate.New(gate.Config{Pool: "model", NoInterceptors: true, Slots: 4, Relays: relays, Transport: as, Logger: quiet}))}
 	t.Cleanup(func() { r.Close() })
 	ebbhttp.Register(r.Gate, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { r.calls.Add(1) }))
 	return r

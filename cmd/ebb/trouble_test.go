@@ -53,7 +53,7 @@ func TestACellThatHasLostItsGatesIsExplained(t *testing.T) {
 	pilot := startPilot(t, writeFile(t, "ebb.yaml", strings.Replace(modelConfig, "opportunistic", "reserved", 1)), transport.Config{})
 	relays, gates := []string{pilot.Relay}, map[string]*gate.Gate{}
 	for _, cell := range []string{"east", "west"} {
-		gates[cell] = must(gate.New(gate.Config{Pool: "model", Cell: cell, Slots: 32, Relays: relays, Logger: quiet}))
+		gates[cell] = must(gate.New(gate.Config{Pool: "model", NoInterceptors: true, Cell: cell, Slots: 32, Relays: relays, Logger: quiet}))
 		defer gates[cell].Close()
 		ebbhttp.Register(gates[cell], http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
 	}
@@ -141,7 +141,7 @@ func TestAGateThatNoDispatcherReachesIsExplained(t *testing.T) {
 	slowtest.Sweep(t)
 	t.Parallel()
 	pilot := startPilot(t, writeFile(t, "ebb.yaml", modelConfig), transport.Config{})
-	g := must(gate.New(gate.Config{Pool: "model", Slots: 4, Advertise: freeAddr(), Relays: []string{pilot.Relay}, Logger: quiet}))
+	g := must(gate.New(gate.Config{Pool: "model", NoInterceptors: true, Slots: 4, Advertise: freeAddr(), Relays: []string{pilot.Relay}, Logger: quiet}))
 	defer g.Close()
 	startUnstalled(t, transport.Config{}, callOverHTTP, pilot.Relay)
 	awaitCause(t, pilot.Server, "dispatcher", "reaches none of the cell's gates")

@@ -71,6 +71,7 @@ func startTiers(t *testing.T) *tiers {
 	s.patient = s.newPatient(ebb.Config{OnGate: func(addr string, usable bool) { s.usable.Store(addr, usable) }})
 	for name, cfg := range map[string]gate.Config{"a": {Pool: "store", Shard: "a"}, "b": {Pool: "store", Shard: "b"}, "r": {Pool: "rank"}} {
 		cfg.Slots, cfg.Relays, cfg.Logger = 32, []string{c.server.RelayAddr()}, silent
+		cfg.NoInterceptors = true
 		g, err := gate.New(cfg)
 		if err != nil {
 			t.Fatal(err)

@@ -182,7 +182,7 @@ plans: {better: {uses: {model: 1ms}, mode: live, users: 100%}}`)})
 }
 
 func (h hooked) startGate(pool string, interceptors ...grpc.UnaryServerInterceptor) *gate.Gate {
-	g, err := gate.New(gate.Config{Pool: pool, Slots: 8, Relays: []string{h.relay}, Logger: silent, Interceptors: interceptors, StatsHandlers: []stats.Handler{tracer{}}})
+	g, err := gate.New(gate.Config{Pool: pool, NoInterceptors: len(interceptors) == 0, Slots: 8, Relays: []string{h.relay}, Logger: silent, Interceptors: interceptors, StatsHandlers: []stats.Handler{tracer{}}})
 	if err != nil {
 		h.t.Fatal(err)
 	}

@@ -19,7 +19,7 @@ func TestAGateAnnouncesAChangeOfItsCores(t *testing.T) {
 		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
 		c, _ := startCluster(t)
 		relays := []string{c.server.RelayAddr()}
-		g, err := gate.New(gate.Config{Pool: "store", Relays: relays, Logger: silent})
+		g, err := gate.New(gate.Config{Pool: "store", NoInterceptors: true, Relays: relays, Logger: silent})
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -26,6 +26,7 @@ func startRollOut(t *testing.T) *tiers {
 	var addrs []string
 	for _, cfg := range []gate.Config{{Pool: "store", Shard: "a", Version: "f1"}, {Pool: "rank", Version: "v1"}, {Pool: "rank", Version: "v1"}, {Pool: "rank", Version: "v2"}} {
 		cfg.Slots, cfg.Relays, cfg.Logger = 8, []string{c.server.RelayAddr()}, silent
+		cfg.NoInterceptors = true
 		g, err := gate.New(cfg)
 		if err != nil {
 			t.Fatal(err)

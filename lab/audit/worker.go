@@ -37,7 +37,7 @@ func (c *workerCmd) Run(ctx context.Context) error {
 	return c.witness(c.diary, func(out *recorder) error {
 		g, err := gate.New(gate.Config{
 			Pool: c.Pool, Shard: c.Shard, Listen: c.Listen, Advertise: c.Advertise, Relays: c.Relays,
-			Transport: transport.FromEnv(), Cores: 1, Logger: slog.Default(),
+			Transport: transport.FromEnv(), Cores: 1, NoInterceptors: true, Logger: slog.Default(),
 		})
 		if err != nil {
 			return err

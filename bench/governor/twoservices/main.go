@@ -84,7 +84,7 @@ func run() int {
 	relays := []string{at(1)}
 	switch *part {
 	case "host": // 75% busy with baseline.
-		g, calls := must(gate.New(gate.Config{Pool: "reporting", Cell: "b", Relays: relays, Listen: at(4)})), make(chan gate.Call, 1e4)
+		g, calls := must(gate.New(gate.Config{Pool: "reporting", NoInterceptors: true, Cell: "b", Relays: relays, Listen: at(4)})), make(chan gate.Call, 1e4)
 		go pace(250, func() { calls <- g.Baseline() })
 		for c := range calls {
 			burn(3 * time.Millisecond)
@@ -103,7 +103,7 @@ func run() int {
 	if *trouble == "squeezed" {
 		defer child("host")()
 	}
-	must(gate.New(gate.Config{Pool: "ranker", Cell: "a", Relays: relays, Listen: at(3), Slots: 8})).HandleOpaque(func(_ context.Context, _ string, in []byte) ([]byte, error) {
+	must(gate.New(gate.Config{Pool: "ranker", NoInterceptors: true, Cell: "a", Relays: relays, Listen: at(3), Slots: 8})).HandleOpaque(func(_ context.Context, _ string, in []byte) ([]byte, error) {
 		time.Sleep(13 * time.Millisecond)
 		return in, nil
 	})

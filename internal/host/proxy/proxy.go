@@ -97,6 +97,7 @@ func New(cfg Config) (*Proxy, error) {
 	p.addr, p.backend = addr, b
 	cfg.Gate.Standby, cfg.Gate.Running = true, p.holdsUpStop
 	cfg.Gate.RunningAnyPlan = p.inherited.Load
+	cfg.Gate.NoInterceptors = true // The backend runs its own on every call.
 	g, err := gate.New(cfg.Gate)
 	if err != nil {
 		b.close()

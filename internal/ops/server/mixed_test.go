@@ -72,7 +72,7 @@ func (f *mixedFleet) units(in *[]mixedCall, counts func(mixedCall) bool) (sum in
 }
 
 func (f *mixedFleet) startGate(zone string) {
-	g := must(gate.New(gate.Config{Pool: "model", Slots: mixedSlots, Zone: zone, Relays: []string{f.relay}, Logger: slog.New(slog.DiscardHandler)}))(f.t)
+	g := must(gate.New(gate.Config{Pool: "model", NoInterceptors: true, Slots: mixedSlots, Zone: zone, Relays: []string{f.relay}, Logger: slog.New(slog.DiscardHandler)}))(f.t)
 	f.t.Cleanup(func() { _ = g.Close() })
 	g.HandleOpaque(func(_ context.Context, _ string, in []byte) ([]byte, error) {
 		var text wrapperspb.StringValue

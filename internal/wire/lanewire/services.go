@@ -25,9 +25,11 @@ type Opaque func(ctx context.Context, method string, in []byte) ([]byte, error)
 
 // Services runs handlers as a grpc.Server would. The zero value has none.
 type Services struct {
-	// Interceptors, outermost first, and Stats must not change once calls arrive.
+	// Interceptors, outermost first, Stats and Refusal must not change once calls arrive.
 	Interceptors []grpc.UnaryServerInterceptor
 	Stats        []stats.Handler
+	// Refusal, if set, answers every call to which interceptors would apply.
+	Refusal error
 
 	bare atomic.Pointer[metadata.MD]
 
@@ -117,6 +119,9 @@ func (s *Services) metadataOf(call *pb.LaneCall) metadata.MD {
 }
 
 func (s *Services) answer(ctx context.Context, call *pb.LaneCall, o observers) ([]byte, error) {
+	if s.Refusal != nil && hooked(call.Method) {
+		return nil, s.Refusal
+	}
 	s.mu.RLock()
 	m, known := s.methods[call.Method]
 	other := s.other
