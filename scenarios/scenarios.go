@@ -6,10 +6,11 @@ import (
 	"embed"
 	"io/fs"
 	"path"
+	"slices"
 	"strings"
 )
 
-//go:embed *.yaml fleet/*.yaml
+//go:embed *.yaml fleet/*.yaml practice/*.yaml
 var files embed.FS
 
 // Names lists, in alphabetical order, the built-in scenarios that run at any size.
@@ -17,6 +18,12 @@ func Names() []string { return namesIn(".") }
 
 // FleetNames lists those that describe a whole fleet, each at a size of its own.
 func FleetNames() []string { return namesIn("fleet") }
+
+// PracticeNames lists those of shared VMs, hosts of many cores and unmodified servers.
+func PracticeNames() []string { return namesIn("practice") }
+
+// AllNames lists every built-in scenario.
+func AllNames() []string { return slices.Concat(Names(), FleetNames(), PracticeNames()) }
 
 func namesIn(dir string) []string {
 	names, _ := fs.Glob(files, path.Join(dir, "*.yaml")) // the pattern is well formed
@@ -26,11 +33,12 @@ func namesIn(dir string) []string {
 	return names
 }
 
-// Text returns the file of the built-in scenario with that name, from either list.
+// Text returns the file of the built-in scenario with that name, with or without its folder.
 func Text(name string) ([]byte, bool) {
-	text, err := files.ReadFile(name + ".yaml")
-	if err != nil {
-		text, err = files.ReadFile("fleet/" + name + ".yaml")
+	for _, dir := range []string{"", "fleet/", "practice/"} {
+		if text, err := files.ReadFile(dir + name + ".yaml"); err == nil {
+			return text, true
+		}
 	}
-	return text, err == nil
+	return nil, false
 }

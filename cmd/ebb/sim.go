@@ -30,7 +30,7 @@ const (
 )
 
 type labSimCmd struct {
-	Scenarios []string `arg:"" name:"scenario" help:"Scenario files, names of built-in ones such as steady, all (those that run at any size) or fleet (those of whole fleets). Several get a folder each, and one table."`
+	Scenarios []string `arg:"" name:"scenario" help:"Scenario files, names of built-in ones such as steady, all (those that run at any size), fleet (those of whole fleets) or practice (shared VMs and hosts of many cores). Several get a folder each, and one table."`
 	pairFlags `embed:""`
 
 	Null              bool           `group:"Variants" help:"Run control against control."`
@@ -49,6 +49,8 @@ func (c *labSimCmd) simulations() ([]sim.Options, error) {
 		names = scenarios.Names()
 	} else if slices.Equal(names, []string{"fleet"}) {
 		names = scenarios.FleetNames()
+	} else if slices.Equal(names, []string{"practice"}) {
+		names = scenarios.PracticeNames()
 	}
 	if len(names) > 1 && c.RandomFaults > 0 {
 		return nil, errors.New("--random-faults takes one scenario")

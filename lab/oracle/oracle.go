@@ -43,7 +43,7 @@ type Solution struct {
 
 // Use is one resource in one second, in core-seconds at speed 1.
 type Use struct {
-	// Capacity is what its hosts could do at their real speed while alive, less what neighbors take.
+	// Capacity is what its hosts could do at their real speed while alive, less what neighbors and pauses take.
 	Capacity float64
 	// Baseline is the demand of baseline and of other services, and Extra what the oracle adds.
 	Baseline, Extra float64

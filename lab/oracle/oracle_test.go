@@ -280,3 +280,19 @@ func BenchmarkAgainstTheReference(b *testing.B) {
 		})
 	}
 }
+
+func TestPausesAreSubtractedButNotThoseThatExtraWorkDraws(t *testing.T) {
+	for fields, want := range map[string]float64{
+		"share: 0.25":                          16 * 0.75,
+		"share: 0.25, with_extra: 1":           16 * 0.75,
+		"share: 0.25, for_s: 0.5":              16 * 0.875,
+		"share: 0.25, pick: 4":                 15,
+		"shares: [[0, 0], [1, 0.5]], fixed: 1": 16 * 0.75,
+	} {
+		f := fleet(t, "events: [{at_s: 0, kind: steal, target: [serving], burst_ms: 5, "+fields+"}]", scenario.Shape{})
+		uses := New(f, f.Timeline(nil), 30*ms).Solve(0, nil, nil).Resources
+		if got := uses[0].Capacity; math.Abs(got-want) > 1e-6 || math.Abs(uses[1].Capacity-5) > 1e-6 {
+			t.Errorf("%s: the serving hosts have %v cores, want %v, and the replicas %v", fields, got, want, uses[1].Capacity)
+		}
+	}
+}

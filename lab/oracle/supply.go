@@ -90,11 +90,11 @@ func (o *Oracle) supply(from, to time.Duration, requests, others []Request) supp
 	for t := from; t < to; t += step {
 		span := min(step, to-t)
 		middle := t + span/2
-		down, budget := o.down(near, middle), near.Budget(middle)
+		down, budget, unpaused := o.down(near, middle), near.Budget(middle), near.Unpaused(len(f.Hosts), middle)
 		for i := range f.Hosts {
 			if h := &f.Hosts[i]; !down[i] {
 				r, speed := o.resources.Of(h), near.Speed(h, middle)
-				work := speed * float64(f.Shape.HostCores) * span.Seconds() * (1 - near.Stolen(i, middle))
+				work := speed * float64(f.Shape.HostCores) * span.Seconds() * (1 - near.Stolen(i, middle)) * unpaused[i]
 				s.uses[r].Capacity += work
 				allowed[r] += budget * work
 				s.fastest[r] = max(s.fastest[r], speed)

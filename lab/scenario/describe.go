@@ -35,6 +35,11 @@ func (e *Event) Describe() string {
 	switch e.Kind {
 	case Neighbor:
 		return fmt.Sprintf("A neighbor takes %.3g%% of the CPU of %s", 100*e.Share, target)
+	case Steal:
+		if e.Shares == nil {
+			return fmt.Sprintf("Pauses take %.3g%% of the time of %s", 100*e.Share, target)
+		}
+		return "Pauses take a varying share of the time of " + target
 	case Other:
 		return fmt.Sprintf("The service %q takes %g times as long, and fails %.3g%% of the time", e.Name, e.Slow, 100*e.Probability)
 	case Reclaim:

@@ -20,6 +20,7 @@ const (
 	Disk        Kind = "disk"
 	Neighbor    Kind = "neighbor"
 	Other       Kind = "other"
+	Steal       Kind = "steal"
 )
 
 // How is the manner of a reclaim, a misreply or a crash.
@@ -120,6 +121,8 @@ type Event struct {
 	// Slow is 1 unless the file says otherwise.
 	Name string  `yaml:"name"`
 	Slow float64 `yaml:"slow"`
+
+	Theft `yaml:",inline"`
 }
 
 // Repeat makes an event occur Times times in all. Each occurrence after the

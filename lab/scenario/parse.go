@@ -31,7 +31,7 @@ func Load(pathOrName string) (*Scenario, error) {
 	if err != nil {
 		builtIn, ok := scenarios.Text(pathOrName)
 		if !ok && errors.Is(err, fs.ErrNotExist) {
-			return nil, fmt.Errorf("scenario %q is neither a file nor one of %s", pathOrName, strings.Join(append(scenarios.Names(), scenarios.FleetNames()...), ", "))
+			return nil, fmt.Errorf("scenario %q is neither a file nor one of %s", pathOrName, strings.Join(scenarios.AllNames(), ", "))
 		} else if !ok {
 			return nil, err
 		}
@@ -69,7 +69,7 @@ var defaults = sync.OnceValue(func() file {
 	}
 	f.Fleet.Hosts, f.Fleet.HostCores, f.Fleet.Cells, f.Fleet.ZoneRoundTripMs = StandardHosts, 1, Named, 2
 	f.Service.RatePerCore, f.Service.FanOut, f.Service.FeatureHosts, f.Service.CandidateBytes = 75, OneShard, Gated, DefaultCandidateBytes
-	f.Value.Hints = true
+	f.Value.Hints, f.Service.Yields = true, true
 	return f
 })
 

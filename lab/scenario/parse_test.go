@@ -23,7 +23,7 @@ func parse(t *testing.T, fields string) *Scenario {
 }
 
 func TestBuiltInScenariosLoadHoweverTheyAreSaved(t *testing.T) {
-	for _, name := range append(scenarios.Names(), scenarios.FleetNames()...) {
+	for _, name := range scenarios.AllNames() {
 		s, err := Load(name)
 		if err != nil || s.Name != name {
 			t.Fatalf("%s: %v", name, err)
@@ -61,7 +61,7 @@ func TestNumbersMayBeQuotedOrHaveAnExponent(t *testing.T) {
 func TestNoValueOfTheWrongTypeCrashes(t *testing.T) {
 	value := regexp.MustCompile(`(\w+): (\[[^\[\]]*\]|[\w.-]+)`)
 	tried := map[string]bool{}
-	for _, name := range append(scenarios.Names(), scenarios.FleetNames()...) {
+	for _, name := range scenarios.AllNames() {
 		text, _ := scenarios.Text(name)
 		for _, at := range value.FindAllSubmatchIndex(text, -1) {
 			field := string(text[at[2]:at[3]])

@@ -105,6 +105,8 @@ type Service struct {
 	CandidateBytes int `yaml:"candidate_bytes"`
 	// Batch is nil unless replicas are model servers that batch.
 	Batch *Batch `yaml:"batch"`
+	// Yields is false if the handlers on reserved hosts are separate programs that link nothing of Ebb's.
+	Yields bool `yaml:"yields"`
 }
 
 // FanOut says which shards a feature stage reads.
@@ -126,11 +128,12 @@ const (
 	Hidden FeatureHosts = "hidden"
 )
 
-// Scope says how far a call goes for one of a shard's hosts.
+// Scope says how far a call goes for one of a shard's hosts, or what shares a machine in a steal event.
 type Scope string
 
 // The scopes.
 const (
+	OnHost Scope = "host"
 	InCell Scope = "cell"
 	InZone Scope = "zone"
 )

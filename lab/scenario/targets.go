@@ -96,7 +96,7 @@ func (f *Fleet) addZone(t *Targets, kind Kind, z int) {
 	}
 	for _, role := range serverRoles {
 		for _, s := range f.servers(role) {
-			if f.ServerZone(s.Number) == z && (kind != Disk || role != Relay) {
+			if f.ServerZone(s.Number) == z && (kind != Disk || role != Relay) && (kind != Steal || role == Relay) {
 				t.Servers = append(t.Servers, s)
 			}
 		}
@@ -114,6 +114,7 @@ type candidate struct {
 const (
 	aHost   Role = "host"
 	aClient Role = "client"
+	aCell   Role = "cell"
 )
 
 func (f *Fleet) candidates(t Targets) (all []candidate) {

@@ -21,6 +21,8 @@ type Occurrence struct {
 	Start, End time.Duration
 	// On is the event's target, or what was picked of it. A partition has Source and Dest instead.
 	On, Source, Dest Targets
+	// Guests are the machines of a steal event's target. For OneDispatcher they include every relay's.
+	Guests []Guest
 
 	fleet *Fleet
 }
@@ -75,6 +77,7 @@ func (f *Fleet) Timeline(triggered Triggered) Timeline {
 	}
 	slices.SortStableFunc(timeline, func(a, b Occurrence) int { return cmp.Compare(a.Start, b.Start) })
 	f.pick(timeline)
+	f.placeGuests(timeline)
 	return timeline
 }
 

@@ -36,6 +36,7 @@ var kindRules = map[Kind]kindRule{
 	Clock:       {required: []string{"target", "step_s"}},
 	Disk:        {required: []string{"target"}, optional: []string{"fsync_ms", "full"}},
 	Neighbor:    {required: []string{"target", "share"}, optional: []string{"ramp_s"}, hostsOnly: true},
+	Steal:       {required: []string{"target"}, optional: stealFields},
 	Other:       {required: []string{"name"}, optional: []string{"slow", "probability"}},
 }
 
@@ -62,6 +63,9 @@ func (v *validator) events() {
 		v.timing(at+".", i)
 		v.amounts(at+".", e)
 		v.fleetEvent(at+".", e)
+		if e.Kind == Steal {
+			v.steal(at+".", e)
+		}
 		v.targets(at+".target", e, e.Target)
 		v.targets(at+".from", e, e.From)
 		v.targets(at+".to", e, e.To)
@@ -156,6 +160,8 @@ func (v *validator) targets(at string, e *Event, names []string) {
 		case e.Kind == Hot:
 			_, isGroup := v.Groups[name]
 			v.check(isGroup && pool != Opportunistic && pool == v.poolOf(names[0]), at, "a hot event acts on groups of one pool: serving, feature or clients")
+		case e.Kind == Steal:
+			v.check(pool != "" || role == Dispatcher || role == OneDispatcher, at, "a steal event acts on hosts, clients and dispatchers, which %q is not", name)
 		case e.Kind == Disk:
 			v.check(role.IsLedger() || role == Controller || role == ControllerLeader, at, "%q has no disk", name)
 		}

@@ -36,6 +36,7 @@ type client struct {
 
 	requests int // unanswered
 	room     room.Room
+	pulse    pulse
 	serial   uint64
 	attempts []*attempt // in progress
 }
@@ -45,7 +46,7 @@ func (n *clientNode) bootClient(p *process) {
 	c := &client{process: p, cell: n.cell, number: n.number, chooser: choose.NewChooser(seed), meter: meter.NewClient(seed)}
 	n.client = c
 	p.idle = func() bool { return c.requests == 0 }
-	p.onDeath = c.noteHeld
+	p.onDeath, p.onThaw = c.noteHeld, func() { c.pulse.thawed(c.frozen.since, c.now) }
 	c.outbox = outbox{client: c, source: seed}
 	c.startRoute()
 	c.session = startClientSession(c)
@@ -64,7 +65,11 @@ func (c *client) decide(in *choose.Input, seat *room.Seat) choose.Decision {
 		c.wanted = true
 		c.aim()
 	}
+	in.Stalls = c.pulse.stalls
 	d := c.chooser.Decide(c.now, in, c.rand.Uint64())
+	if d.Plan != nil || d.Reason == choose.Starved {
+		c.pulse.want(c.now)
+	}
 	place.Vet(c.now, &d, c.line())
 	return d
 }

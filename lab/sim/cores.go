@@ -20,13 +20,15 @@ type cores struct {
 	poll   *alarm
 	// free holds the numbers of the idle cores. The last is used next.
 	free []int
-	// Up to the last tally, the process had run for ran, and had waited for a neighbor for stolen.
-	ran, stolen time.Duration
+	// Up to the last tally, the process had run for ran, of which forPlans, and had lost stolen to neighbors and pauses.
+	ran, forPlans, stolen time.Duration
 }
 
 // task is one call's time on a core.
 type task struct {
-	extra    bool
+	// An extra task gives way, and is forPlan. So is a plan's call to a store or a model server, which does not.
+	extra, forPlan bool
+
 	left     float64 // nanoseconds at speed 1
 	cpu      time.Duration
 	finished func()
@@ -77,7 +79,16 @@ func (c *cores) stop(t *task) {
 // tally counts a running task's time up to now, as the kernel would.
 func (c *cores) tally(t *task) {
 	stolen := c.neighbor.took(t.core, t.tallied, c.proc.now)
-	c.ran, c.stolen, t.tallied = c.ran+c.proc.now.Sub(t.tallied)-stolen, c.stolen+stolen, c.proc.now
+	ran := c.proc.now.Sub(t.tallied) - stolen
+	if c.ran, c.stolen, t.tallied = c.ran+ran, c.stolen+stolen, c.proc.now; t.forPlan {
+		c.forPlans += ran
+	}
+}
+
+func (c *cores) tallyAll() {
+	for _, t := range c.running {
+		c.tally(t)
+	}
 }
 
 func (c *cores) complete() {
@@ -134,11 +145,4 @@ func (c *cores) read() {
 	}
 	clear(c.unread)
 	c.unread = c.unread[:0]
-}
-
-// thaw moves the running tasks past a stall.
-func (c *cores) thaw(stalled time.Duration) {
-	for _, t := range c.running {
-		t.tallied, t.doneAt = t.tallied.Add(stalled), t.doneAt.Add(stalled)
-	}
 }

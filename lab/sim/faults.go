@@ -80,6 +80,8 @@ func (f *faults) inject(o *scenario.Occurrence) {
 			f.note(o, t, reached, false)
 			f.note(o, t, max(end, reached), true)
 		}
+	case scenario.Steal:
+		f.steal(o)
 	case scenario.Slow, scenario.Misreply, scenario.Hot, scenario.Cost, scenario.Neighbor, scenario.Other:
 	}
 }
@@ -106,8 +108,8 @@ func (t target) suffer(o *scenario.Occurrence, end mono.Time) {
 			h.after(end.Sub(t.now), h.gate.withdrawNotice)
 		}
 	case scenario.Stall:
-		t.stall()
-		t.at(end, t.resume)
+		t.freeze(stall)
+		t.at(end, func() { t.thaw(stall) })
 	case scenario.Crash:
 		t.crash(o.How, o.LosesZone(t.zone), end)
 	case scenario.Clock:

@@ -58,20 +58,27 @@ func startGate(h *host) *gate {
 		}
 		g.rearm()
 	})
-	g.session = startGateSession(g)
+	g.session, h.onThaw = startGateSession(g), g.thawed
 	return g
+}
+
+// thawed tells the scheduler of the long slice that each running job has had, since a gate times them by the wall clock.
+func (g *gate) thawed() {
+	for _, t := range g.cores.running {
+		if t.extra && sched.LongSlice(g.frozen.stopped) {
+			g.sched.Slice(g.frozen.stopped)
+		}
+	}
 }
 
 // rearm follows every call to the scheduler.
 func (g *gate) rearm() { g.due.setLate(g.sched.Next(), hostTimerLate) }
 
 // report adds to the scheduler's report what a real gate reads from the kernel. A neighbor
-// shows as stolen time, which is counted only while the process has something to run.
+// shows as stolen time, which is counted only while the process has something to run. A pause counts on every core.
 func (g *gate) report() *pb.GateReport {
 	c := g.cores
-	for _, t := range c.running {
-		c.tally(t)
-	}
+	c.tallyAll()
 	stolen := min(1, (c.stolen-g.stolen).Seconds()/max(g.now.Sub(g.reported), 1).Seconds()/float64(c.count))
 	g.stolen, g.reported = c.stolen, g.now
 	g.sched.Stolen(g.now, stolen)
@@ -174,7 +181,7 @@ func (g *gate) Run(k sched.Key, m *pb.Job) {
 		if j.stage == scenario.StageFeature {
 			g.cell.store.take(g.now) // Nor does the plan wait for it, so no late plan tells of the queue.
 		}
-		j.start, j.extra, j.finished = g.now, true, func() { g.end(j, false) }
+		j.start, j.extra, j.forPlan, j.finished = g.now, true, true, func() { g.end(j, false) }
 		if j.left, j.misreply = g.work(j.request, j.plan, j.stage, j.cost, j.bulk); j.misreply == scenario.Truncated {
 			j.candidates /= 2
 		}

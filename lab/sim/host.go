@@ -19,6 +19,8 @@ type hostNode struct {
 	neighbor neighbor
 	// host is the present process's.
 	host *host
+	// pastExtraCPU is what plans had in its earlier lives.
+	pastExtraCPU time.Duration
 }
 
 // follow takes the host's part of a new timeline.
@@ -42,6 +44,9 @@ type host struct {
 
 func (n *hostNode) bootHost(p *process) {
 	h := &host{process: p, cell: n.cell, spec: n.spec, all: n}
+	if n.host != nil {
+		n.pastExtraCPU += n.host.cores.forPlans
+	}
 	n.host = h
 	p.cores = newCores(p, n.cell.fleet.Shape.HostCores, &n.neighbor, func() float64 { return n.troubles.Speed(n.spec, p.elapsed()) })
 	p.idle = func() bool { return len(h.calls)+len(h.unread) == 0 && (h.gate == nil || h.gate.sched.Jobs() == 0) }
@@ -98,7 +103,7 @@ func (h *host) serve(c *call) {
 		h.answer(c, false)
 		return
 	}
-	c.task = task{left: cost, finished: c.then(func(c *call) { c.to.host.served(c) })}
+	c.task = task{left: cost, forPlan: c.plan != scenario.Baseline, finished: c.then(func(c *call) { c.to.host.served(c) })}
 	if c.whole, c.began = misreply == "", h.now; h.gate != nil {
 		c.quiet = h.gate.baselineBegins()
 	}

@@ -85,20 +85,20 @@ func TestWhatOneCutHeldWaitsForTheNext(t *testing.T) {
 
 func TestAStalledProcessAnswersAfterwards(t *testing.T) {
 	l := newLine()
-	l.b.stall()
+	l.b.freeze(stall)
 	l.send(1, 2)
 	l.expect(t, time.Second, nil)
-	l.b.resume()
+	l.b.thaw(stall)
 	l.expect(t, 0, []int{1, 2})
 }
 
 func TestAStallOutlastsARestart(t *testing.T) {
 	l := newLine()
 	l.b.boot = func(p *process) { p.after(0, func() { l.got = append(l.got, 1) }) }
-	l.b.stall()
+	l.b.freeze(stall)
 	target{node: l.b}.takeDown(false, l.now)
 	l.expect(t, time.Second, nil, "a")
-	l.b.resume()
+	l.b.thaw(stall)
 	l.expect(t, 0, []int{1}, "a")
 }
 

@@ -19,9 +19,7 @@ type node struct {
 	boot func(*process)
 	// outages counts the faults that keep the node down.
 	outages int
-	// stalls counts the faults that freeze it. They hold for a process that starts meanwhile too.
-	stalls    int
-	stalledAt mono.Time
+	frozen  frozen
 	// avoided tells load balancing that the node is leaving or has left in good order.
 	avoided bool
 	// machine is nil unless the node is a client that shares one.
@@ -47,6 +45,8 @@ type process struct {
 	idle func() bool
 	// onDeath runs when the process dies, and onReset when its callers learn so.
 	onDeath, onReset func()
+	// onThaw runs first when the process has been frozen.
+	onThaw func()
 
 	dead, silent bool
 	backlog      []pending
@@ -67,7 +67,7 @@ type pending struct {
 func (p *port) deliver(do func()) {
 	switch proc := p.proc; {
 	case p.closed || proc == nil || proc.dead:
-	case proc.stalls > 0:
+	case proc.frozen.depth > 0:
 		proc.backlog = append(proc.backlog, pending{p, do})
 	case !p.wire:
 		do()
@@ -86,8 +86,8 @@ func (n *node) start() {
 	n.boot(p)
 }
 
-// running reports whether the node is alive and not frozen.
-func (n *node) running() bool { return !n.proc.dead && n.stalls == 0 }
+// running reports whether the node is alive and not stalled. Its machine's pauses do not count.
+func (n *node) running() bool { return !n.proc.dead && n.frozen.depth == n.frozen.pauses }
 
 func (p *process) after(d time.Duration, do func()) {
 	p.push(event{at: p.now.Add(d), to: &p.self, do: do})
@@ -101,27 +101,6 @@ func (p *process) every(d time.Duration, do func()) {
 		p.after(d, tick)
 	}
 	p.after(p.upTo(d), tick)
-}
-
-func (n *node) stall() {
-	if n.stalls++; n.stalls == 1 {
-		n.stalledAt = n.now
-	}
-}
-
-func (n *node) resume() {
-	p := n.proc
-	if n.stalls--; n.stalls > 0 || p.dead {
-		return
-	}
-	if p.cores != nil {
-		p.cores.thaw(n.now.Sub(n.stalledAt))
-	}
-	backlog := p.backlog
-	p.backlog = nil
-	for _, e := range backlog {
-		e.to.deliver(e.do)
-	}
 }
 
 // kill ends the process. A silent death leaves its connections open until reset is called.
