@@ -148,6 +148,7 @@ func (c *controller) sample() {
 	if c.now < origin || c.now > c.control.end {
 		return
 	}
+	c.leader.Think(c.now)
 	cluster, _ := c.leader.Status(c.now, "")
 	status := cluster.GetPolicy()
 	for _, row := range raw.GuardsOf(c.elapsed(), status) {

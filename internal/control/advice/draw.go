@@ -54,6 +54,7 @@ func (l *ladder) climb(k int) (moved bool) {
 
 // Draw samples each zone's demand. It uses up the forecast.
 func (d *Demand) Draw(f *market.Forecast, p Pool, now Layout, turn int) []Sample {
+	f.Solve()
 	w, spare := newDrawing(f, p, now, turn), max(p.Spare, leastSpare)
 	zones, demands := f.Zones(), f.Curves()
 	samples, ladders := make([]Sample, len(zones)), make([]ladder, len(zones))

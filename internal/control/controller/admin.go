@@ -17,6 +17,7 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/control/leader"
+	"github.com/lanternfeed/ebb/internal/control/services"
 	"github.com/lanternfeed/ebb/internal/ops/config"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 	"github.com/lanternfeed/ebb/transport"
@@ -78,6 +79,9 @@ func (s adminService) asLeader(ctx context.Context, f func(now mono.Time, t *ter
 // office is asLeader for a caller that waits for the policy, which nothing in the decision loop may do.
 func (s adminService) office(ctx context.Context) (office *leader.Leader, err error) {
 	err = s.asLeader(ctx, func(_ mono.Time, t *term) { office = t.Leader })
+	if err == nil {
+		settle(office)
+	}
 	return office, err
 }
 
@@ -117,7 +121,9 @@ func (s adminService) Explain(ctx context.Context, req *ebbv1.ExplainRequest) (r
 	if err != nil {
 		return nil, err
 	}
-	if resp, err = office.Explain(mono.Now(), req.GetPlan()); err != nil {
+	if resp, err = office.Explain(mono.Now(), req.GetPlan()); errors.Is(err, services.ErrBusy) {
+		return nil, status.Error(codes.FailedPrecondition, err.Error())
+	} else if err != nil {
 		return nil, status.Error(codes.NotFound, err.Error())
 	}
 	return resp, nil

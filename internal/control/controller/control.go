@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/control/leader"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 	"github.com/lanternfeed/ebb/transport"
 )
@@ -34,7 +35,7 @@ func (s controlService) Attach(stream ebbv1.Control_AttachServer) error {
 		return err
 	}
 	defer s.c.board.detach(r)
-	latest := make(chan *ebbv1.RelayRequest, 1)
+	latest := make(chan request, 1)
 	go func() { end(s.receive(stream, r, latest)) }()
 	go s.answer(r, latest)
 	go func() {
@@ -62,7 +63,7 @@ func (s controlService) Attach(stream ebbv1.Control_AttachServer) error {
 
 // receive keeps a relay's latest request in latest. One that is overtaken gets no answer, so
 // a leader that has fallen behind catches up at once. Its reports still count.
-func (s controlService) receive(stream ebbv1.Control_AttachServer, r *relay, latest chan *ebbv1.RelayRequest) error {
+func (s controlService) receive(stream ebbv1.Control_AttachServer, r *relay, latest chan request) error {
 	defer close(latest)
 	for {
 		m, err := stream.Recv()
@@ -75,19 +76,30 @@ func (s controlService) receive(stream ebbv1.Control_AttachServer, r *relay, lat
 		if m.GetRequest() == nil {
 			continue
 		}
-		if t := s.c.term.Load(); t != nil && t.Hear(m.GetRequest()) {
-			t.Think(mono.Now())
+		next := request{RelayRequest: m.GetRequest()}
+		if t := s.c.term.Load(); t != nil && t.Hear(next.RelayRequest) {
+			next.awaits = t.Leader
 		}
 		select {
 		case <-latest:
 		default:
 		}
-		latest <- m.GetRequest()
+		latest <- next
 	}
 }
 
-func (s controlService) answer(r *relay, requests <-chan *ebbv1.RelayRequest) {
-	for req := range requests {
+// request is a relay's, and the leader that should settle before it is answered, if any.
+type request struct {
+	*ebbv1.RelayRequest
+	awaits *leader.Leader
+}
+
+func (s controlService) answer(r *relay, requests <-chan request) {
+	for next := range requests {
+		req := next.RelayRequest
+		if next.awaits != nil {
+			settle(next.awaits)
+		}
 		s.c.decide(func(now mono.Time, t *term) {
 			if grant := t.Renew(now, req, s.c.tokenTime(now, req).UnixMilli()); grant != nil {
 				r.send(&ebbv1.FromController{Grant: grant})

@@ -40,6 +40,8 @@ type Config struct {
 	// Locate describes this process, for callers who are looking for the leader.
 	Locate func() *ebbv1.Location
 	Logger *slog.Logger
+	// BeforeTurn, if set, is called as each turn of a service begins. Tests slow or hang one with it.
+	BeforeTurn func(service string)
 }
 
 // Controller is safe for concurrent use.

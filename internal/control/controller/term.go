@@ -63,7 +63,7 @@ func (c *Controller) lead(ctx context.Context, epoch uint64) {
 	t := &term{controls: s.state.GetControls(), settings: c.settings(s, nil), estimated: mono.Now()}
 	t.Leader = leader.New(mono.Now(), leader.Office{
 		Epoch: epoch, Settings: t.settings,
-		Saved: s.saved, Key: s.state.GetKey(), Seed: rand.Uint64(),
+		Saved: s.saved, Key: s.state.GetKey(), Seed: rand.Uint64(), Pause: func() { time.Sleep(pause) },
 	})
 	t.Gates(mono.Now(), c.board.listing())
 	c.setTerm(t)
@@ -76,7 +76,8 @@ func (c *Controller) lead(ctx context.Context, epoch uint64) {
 
 	var duties sync.WaitGroup
 	duties.Go(func() { every(ctx, leader.ConfirmEvery, func() { c.confirm(ctx, epoch) }) })
-	duties.Go(func() { every(ctx, leader.ThinkEvery, func() { c.think(t) }) })
+	duties.Go(func() { c.price(ctx, t) })
+	go advise(ctx, t) // The next term waits for no curve.
 	duties.Go(func() { c.placeGates(ctx, t) })
 	duties.Go(func() { every(ctx, leader.SaveEvery, func() { _ = c.save(ctx, nil) }) })
 	duties.Go(func() { every(ctx, leader.ThinkEvery, func() { c.saveIfUrgent(ctx, t) }) })
@@ -169,11 +170,6 @@ func (c *Controller) confirm(ctx context.Context, epoch uint64) {
 	if confirmed, err := c.node.ConfirmLeader(ctx); err == nil && confirmed == epoch && c.node.Retired() == nil {
 		c.decide(func(_ mono.Time, t *term) { t.Confirm(started) })
 	}
-}
-
-func (c *Controller) think(t *term) {
-	t.Think(mono.Now())
-	c.decide(func(mono.Time, *term) {}) // It announces any cut.
 }
 
 // placeGates rests for long enough that a large fleet's churn takes at most a fifth of a core.

@@ -65,11 +65,11 @@ func (r *Relay) Grant(now mono.Time, p *Peer) *ebbv1.PeerGrant {
 		p.moved = false
 		grant.View = r.directory.View(&p.reader)
 	}
-	if p.waiting = !r.mayLease(p); p.waiting || r.lease.Left(now) == 0 || p.offered == p.request && !r.isCut(p) {
+	if p.waiting = !r.mayLease(p); p.waiting || r.expires(p) <= now || p.offered == p.request && !r.isCut(p) {
 		return grant // News alone is kept small, since all clients get it at once.
 	}
 	p.offered = p.request
-	grant.Offer = p.offer(r.lease.Version(), r.lease.Expires())
+	grant.Offer = p.offer(r.lease.Version(), r.expires(p))
 	grant.UnixMs = r.unixMs + now.Sub(r.grantedAt).Milliseconds()
 	if r.isCut(p) || p.terms != p.service.terms && (p.terms == termsID{} || now.Sub(p.termsAt) >= termsEvery) {
 		grant.Terms, p.terms, p.termsAt = r.termsFor(p), p.service.terms, now
@@ -109,9 +109,9 @@ func (r *Relay) Due(now mono.Time) (due []*Peer) {
 		return due
 	}
 	r.checked = r.directory.Version()
-	leased, gains := r.lease.Left(now) > 0, r.pushed < gainBurst*r.pushBase()
+	gains := r.pushed < gainBurst*r.pushBase()
 	for _, p := range r.clients {
-		if p.request != 0 && (p.moved || leased && r.mayLease(p) && (p.waiting || r.isCut(p)) || r.directory.Urgent(&p.reader, gains)) {
+		if p.request != 0 && (p.moved || r.expires(p) > now && r.mayLease(p) && (p.waiting || r.isCut(p)) || r.directory.Urgent(&p.reader, gains)) {
 			due = append(due, p)
 			r.pushed++
 		}

@@ -184,7 +184,7 @@ func (r *Relay) Request(now mono.Time) *ebbv1.RelayRequest {
 	req := &ebbv1.RelayRequest{
 		Request: r.awaited, Report: report, Clients: uint32(len(r.clients)),
 		Services: r.describeServices(now, reportsBytes-proto.Size(report)), TermsEpoch: r.services[""].terms.epoch, TermsNumber: r.services[""].terms.number, Leased: r.lease.Left(now) > 0,
-		Relay: r.cfg.Seed, OwnClaim: claim, Claims: r.claims(now), Delegation: r.delegation.GetNumber(),
+		Relay: r.cfg.Seed, EndsTerms: true, OwnClaim: claim, Claims: r.claims(now), Delegation: r.delegation.GetNumber(),
 	}
 	if !req.Leased {
 		req.Delegation = 0 // A cluster that was made anew may have the same epoch and number.
@@ -209,6 +209,7 @@ func (r *Relay) Granted(now mono.Time, g *ebbv1.RelayGrant) {
 	}
 	rollCall := g.GetDelegation() != nil && g.GetDelegation().GetRollCall() != r.delegation.GetRollCall()
 	r.takeTerms(g)
+	r.takeLives(g)
 	if !slices.Equal(r.key, g.GetKey()) {
 		r.key = g.GetKey()
 		r.keys++

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -39,6 +40,7 @@ type service struct {
 	terms    termsID // zero until the leader has sent some
 	encoded  zonedTerms
 	cuts     cutID
+	expires  mono.Time // of its terms
 }
 
 // enroll puts a client in the service that it states, or in the default one if the configuration has no such service.
@@ -126,6 +128,23 @@ func (r *Relay) takeTerms(g *ebbv1.RelayGrant) {
 		}
 	}
 }
+
+// takeLives notes until when each service's terms hold.
+func (r *Relay) takeLives(g *ebbv1.RelayGrant) {
+	if len(g.GetTermsLives()) == 0 { // A leader of 0.5 ends the whole lease with its terms.
+		for _, s := range r.services {
+			s.expires = r.lease.Expires()
+		}
+	}
+	for _, l := range g.GetTermsLives() {
+		if s := r.services[l.GetService()]; s != nil {
+			s.expires = r.lease.Asked(g.GetOffer().GetRequest()).Add(min(time.Duration(l.GetLifeNs()), lease.Max))
+		}
+	}
+}
+
+// expires is when a client's lease must end.
+func (r *Relay) expires(p *Peer) mono.Time { return min(r.lease.Expires(), p.service.expires) }
 
 func sameMessages[M proto.Message](a, b []M) bool {
 	return slices.EqualFunc(a, b, func(x, y M) bool { return proto.Equal(x, y) })

@@ -24,7 +24,7 @@ func (l *Leader) delegate() {
 		d.RollCall, l.called = d.RollCall+1, l.roll.Called()
 	}
 	for _, p := range l.decided.settings.Config.Pools {
-		d.Pools = append(d.Pools, &ebbv1.PoolAllowance{Name: p.Name, Share: l.decided.budgets[p.Name], Opportunistic: p.Opportunistic, Sharded: p.Sharded, Gated: p.Gated()})
+		d.Pools = append(d.Pools, &ebbv1.PoolAllowance{Name: p.Name, Share: min(l.decided.budgets[p.Name], l.settings.Limit), Opportunistic: p.Opportunistic, Sharded: p.Sharded, Gated: p.Gated()})
 	}
 	slices.SortFunc(d.Pools, func(a, b *ebbv1.PoolAllowance) int { return cmp.Compare(a.Name, b.Name) })
 	if !proto.Equal(d, old) {

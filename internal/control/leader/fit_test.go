@@ -12,6 +12,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/client/choose"
 	"github.com/lanternfeed/ebb/internal/control/meter"
+	"github.com/lanternfeed/ebb/internal/control/services"
 	"github.com/lanternfeed/ebb/internal/ops/config"
 	"github.com/lanternfeed/ebb/internal/value/uplift"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -42,9 +43,9 @@ func TestTermsAlwaysFitAGrant(t *testing.T) {
 			terms.Pools[pool].Shards = append(terms.Pools[pool].Shards, &ebbv1.ShardTerms{Name: fmt.Sprintf("%0*d", meter.MaxName, i), Price: 1})
 		}
 	}
-	fitted, leftOut := fit(terms)
-	if size := proto.Size(fitted); size > maxTerms || size < maxTerms-1024 {
-		t.Errorf("the terms are %d bytes, with room for %d", size, maxTerms)
+	fitted, leftOut := services.Fit(terms)
+	if size := proto.Size(fitted); size > services.MaxTerms || size < services.MaxTerms-1024 {
+		t.Errorf("the terms are %d bytes, with room for %d", size, services.MaxTerms)
 	}
 	if kept := len(fitted.Pools[0].Shards) + len(fitted.Pools[1].Shards); kept+leftOut != 2*meter.MaxShards || len(fitted.Pools[2].Shards) != 10 {
 		t.Errorf("the large pools keep %d shards and the small one %d, and %d are said to be left out", kept, len(fitted.Pools[2].Shards), leftOut)

@@ -29,6 +29,8 @@ type Office struct {
 	Saved *ebbv1.PolicyState
 	Key   []byte
 	Seed  uint64
+	// Pause sleeps for about 2 ms, while another goroutine takes a turn. It may be nil if Think takes them all.
+	Pause func()
 }
 
 // Leader is safe for concurrent use.
@@ -73,6 +75,7 @@ func New(now mono.Time, o Office) *Leader {
 		save: o.Saved, savedGates: o.Saved.GetGates(), terms: map[string]*terms{}, relays: map[uint64]relayZones{},
 	}
 	l.roll.Inherit(now, l.savedGates, o.Saved.GetGateAddrs(), o.Saved.GetGateLivesS())
+	l.noteScopedStops()
 	l.Think(now)
 	return l
 }
@@ -84,10 +87,11 @@ func (l *Leader) Confirm(started mono.Time) {
 	l.confirmed, l.leased = started, true
 	l.book.Confirm(started, l.caps.totals)
 	l.roll.Confirm(started)
+	l.stopDisobedient(started)
 }
 
-// Set puts an operator's change in force, and counts it as a cut so that it is pushed. A stop binds
-// gates and relays at once, and the rest follows at the next Think. Pass the same Config pointer if that has not changed.
+// Set puts an operator's change in force, and counts it as a cut so that it is pushed. Stops, limits and caps bind
+// gates and relays at once, and clients at each service's next turn or within obeyWithin. Pass the same Config pointer if that has not changed.
 func (l *Leader) Set(s Settings) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -96,6 +100,7 @@ func (l *Leader) Set(s Settings) {
 	}
 	l.settings = s
 	l.planner.set(s)
+	l.noteScopedStops()
 	l.delegate()
 	if l.cuts++; l.leased {
 		l.book.Confirm(l.confirmed, l.caps.totals)
@@ -111,20 +116,24 @@ func (l *Leader) SetKey(key []byte) {
 
 // Hear queues the reports in a relay's request for the policy. The caller must not change the request afterwards.
 // thinkFirst marks a relay that comes straight from the predecessor. That shows the saved cutoffs to be recent, so
-// Think should come before its answer, or its clients would go without cutoffs until their next terms.
+// its answer should wait a moment for Think or Settled, or its clients would go without cutoffs until their next terms.
 func (l *Leader) Hear(req *ebbv1.RelayRequest) (thinkFirst bool) {
-	l.planner.hear(req)
-	return req.GetLeased() && req.GetTermsEpoch() == l.planner.savedEpoch
+	thinkFirst = req.GetLeased() && req.GetTermsEpoch() == l.planner.savedEpoch
+	l.planner.hear(req, thinkFirst)
+	return thinkFirst
 }
 
 // Renew answers a relay's request, received at or before now. Only a relay's latest request needs an answer.
-// It returns nil if the leader's own lease has run out. That runs from the last Confirm or the last Think,
-// whichever began earlier, so a policy that is stuck ends all leases as a lost quorum does.
+// It returns nil if the leader's own lease has run out. That runs from the last Confirm or the last Plan, neither of which waits for pricing.
+// Each service's terms run from its own last turn, so one that is stuck ends only its own clients' leases.
 // unixMs is the wall clock that stamps tokens and times quiet periods.
 func (l *Leader) Renew(now mono.Time, req *ebbv1.RelayRequest, unixMs int64) *ebbv1.RelayGrant {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	expires := min(l.book.Expires(), l.decided.at.Add(lease.Max))
+	if !req.GetEndsTerms() {
+		expires = min(expires, l.termsExpire(req))
+	}
 	if !l.leased || expires <= now {
 		return nil
 	}
@@ -135,7 +144,7 @@ func (l *Leader) Renew(now mono.Time, req *ebbv1.RelayRequest, unixMs int64) *eb
 	grant.CellPlan, grant.ZonePlans = l.placer.plan(now, req)
 	l.noteZones(now, req)
 	grant.MeanLoad = l.meanLoad(req.GetZone())
-	l.writeTerms(grant, req)
+	l.writeTerms(now, grant, req)
 	if req.GetTermsEpoch() != l.epoch || req.GetDelegation() != l.delegation.Number {
 		grant.Delegation = l.delegation
 	}

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"sync"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/control/cells"
 	"github.com/lanternfeed/ebb/internal/control/policy"
@@ -22,7 +20,7 @@ type planner struct {
 	inboxMu sync.Mutex // taken last of all
 	inbox   inbox
 
-	mu         sync.Mutex
+	mu         sync.Mutex // held to tell the policies things and to collect from them, but not while they work
 	policies   *services.All
 	savedEpoch uint64 // of the predecessor whose state they started from
 	decided    decision
@@ -31,6 +29,7 @@ type planner struct {
 type inbox struct {
 	settings  Settings
 	requests  []*ebbv1.RelayRequest
+	hurried   bool                     // some of them come straight from the predecessor
 	gates     []policy.Gate            // nil unless they have changed
 	reach     map[string][]cells.Reach // likewise
 	estimates *ebbv1.Estimates
@@ -48,17 +47,13 @@ type decision struct {
 	needs    []*cells.Need
 }
 
-// terms are one service's.
-type terms struct {
-	*ebbv1.ServiceTerms
-	unsentShards int // those that they have no room for
-}
-
 func newPlanner(now mono.Time, o Office) *planner {
-	return &planner{
+	p := &planner{
 		inbox: inbox{settings: o.Settings}, policies: services.New(now, o.Settings, o.Saved, o.Seed),
 		savedEpoch: o.Saved.GetEpoch(), decided: decision{at: now},
 	}
+	p.policies.Pause = o.Pause
+	return p
 }
 
 func (p *planner) post(change func(*inbox)) {
@@ -73,9 +68,9 @@ func (p *planner) setClock(now mono.Time, unixMs int64) {
 	p.post(func(in *inbox) { in.clockAt, in.unixMs = now, unixMs })
 }
 
-func (p *planner) hear(req *ebbv1.RelayRequest) {
+func (p *planner) hear(req *ebbv1.RelayRequest, hurried bool) {
 	p.post(func(in *inbox) {
-		if len(in.requests) < maxUnread {
+		if in.hurried = in.hurried || hurried; len(in.requests) < maxUnread {
 			in.requests = append(in.requests, req)
 		}
 	})
@@ -111,74 +106,70 @@ func (l *Leader) Estimates(e *ebbv1.Estimates) {
 	l.planner.post(func(in *inbox) { in.estimates = e })
 }
 
-// Think lets the policy take in all that it has been told, and do what is due. Call it every ThinkEvery.
-func (l *Leader) Think(now mono.Time) { l.withPolicy(now, func(mono.Time) {}) }
+// Think does all of the policy's work that is due, on the caller's goroutine. Call it every ThinkEvery, or else
+// call Plan that often, and leave the turns and the curves to other goroutines.
+func (l *Leader) Think(now mono.Time) { l.plan(now, l.planner.policies.TakeTurns) }
 
-// withPolicy thinks, and then calls f while the policy does nothing else. The time that f gets never goes back.
-func (l *Leader) withPolicy(now mono.Time, f func(now mono.Time)) {
+// Plan passes on all that the policy has been told, and puts what its turns have come to in the next grants. It waits for no pricing.
+func (l *Leader) Plan(now mono.Time) { l.plan(now, func() {}) }
+
+// NextTurn returns a service's turn that Plan has made due, or nil. The caller must run it.
+func (l *Leader) NextTurn() *services.Turn { return l.planner.policies.Next() }
+
+// DrawCurves does the work that advice on replicas rests on, if any is due.
+func (l *Leader) DrawCurves() { l.planner.policies.DrawCurves() }
+
+// Settled reports whether grants allow for the operators' decisions, and for what relays have said of the predecessor's terms.
+func (l *Leader) Settled() bool {
+	p := l.planner
+	if !p.mu.TryLock() {
+		return false
+	}
+	defer p.mu.Unlock()
+	waits := false
+	p.post(func(in *inbox) { waits = in.hurried || !in.settings.Same(p.decided.settings) })
+	return !waits && p.policies.Settled()
+}
+
+// plan calls work between telling and collecting.
+func (l *Leader) plan(now mono.Time, work func()) {
 	p := l.planner
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	d := &p.decided
 	d.at = max(d.at, now)
 	p.read(d.at)
-	changes, save := p.policies.Advance(d.at)
-	encoded := make([]terms, len(changes))
-	for i, c := range changes {
-		fitted, leftOut := fit(c.Terms)
-		// Names have passed protobuf's or the configuration's check for UTF-8, so this cannot fail.
-		bytes, _ := proto.Marshal(fitted)
-		encoded[i] = terms{&ebbv1.ServiceTerms{Name: c.Service, Number: c.Terms.Serial, Terms: bytes}, leftOut}
-	}
-	if len(changes) > 0 {
+	p.policies.Share(d.at)
+	work()
+	r := p.policies.Collect(d.at)
+	if slices.ContainsFunc(r.Changes, func(c services.Change) bool { return c.Terms != nil }) {
 		d.budgets, d.needs = p.policies.Budgets(), p.policies.Needs()
 	}
-	l.publish(*d, changes, encoded, save)
-	if p.policies.Restrained() {
+	l.publish(*d, r)
+	if r.Restrained {
 		l.saveNow.Store(true)
 	}
-	f(d.at)
 }
 
 // publish puts what the policy has come to in the next grants.
-func (l *Leader) publish(d decision, changes []services.Change, encoded []terms, save *ebbv1.PolicyState) {
+func (l *Leader) publish(d decision, r services.Result) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	changed := d.settings.Config != l.decided.settings.Config
+	for _, c := range r.Changes {
+		changed = changed || c.Terms != nil
+		l.takeTerms(c)
+	}
 	if d.settings.Config != l.decided.settings.Config {
 		maps.DeleteFunc(l.terms, func(name string, _ *terms) bool {
 			return name != "" && !slices.ContainsFunc(d.services, func(s *ebbv1.ServicePools) bool { return s.Name == name })
 		})
 	}
-	commanded := !d.settings.Same(l.decided.settings)
-	for i, c := range changes {
-		if c.Cut || commanded {
-			l.cuts++
-			encoded[i].Cuts = l.cuts
-		} else if old := l.terms[c.Service]; old != nil {
-			encoded[i].Cuts = old.Cuts
-		}
-		l.terms[c.Service] = &encoded[i]
-	}
-	if l.decided = d; len(changes) > 0 {
-		l.noteScopedStops()
+	if l.decided = d; changed {
 		l.delegate()
 	}
-	if save != nil {
-		save.Epoch = l.epoch
-		l.save, l.unsaved = save, true
-	}
-}
-
-// writeTerms gives a relay the terms that it lacks, of the services that it has clients of.
-func (l *Leader) writeTerms(grant *ebbv1.RelayGrant, req *ebbv1.RelayRequest) {
-	lacks := func(t *terms, epoch, number uint64) bool { return t != nil && (epoch != l.epoch || number != t.Number) }
-	first := l.terms[""]
-	if grant.TermsNumber, grant.Cuts = first.Number, first.Cuts; lacks(first, req.GetTermsEpoch(), req.GetTermsNumber()) {
-		grant.Terms = first.Terms
-	}
-	for _, s := range req.GetServices() {
-		if t := l.terms[s.GetName()]; lacks(t, s.GetTermsEpoch(), s.GetTermsNumber()) {
-			grant.Services = append(grant.Services, t.ServiceTerms)
-		}
+	if r.Save != nil {
+		r.Save.Epoch = l.epoch
+		l.save, l.unsaved = r.Save, true
 	}
 }

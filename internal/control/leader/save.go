@@ -49,11 +49,14 @@ func (l *Leader) Saved(now mono.Time, s *ebbv1.PolicyState) {
 
 // Inherit takes on what the plans of another cluster have learned and cost, and puts it in the next save. The origin own is this cluster's.
 func (l *Leader) Inherit(now mono.Time, from *ebbv1.InheritRequest, own uint64) {
-	l.withPolicy(now, func(now mono.Time) {
-		save := l.planner.policies.Inherit(now, from, own)
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		save.Epoch = l.save.GetEpoch() // Its terms may still be a predecessor's.
-		l.save, l.unsaved = save, true
-	})
+	p := l.planner
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.decided.at = max(p.decided.at, now)
+	p.read(p.decided.at)
+	save := p.policies.Inherit(p.decided.at, from, own)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	save.Epoch = l.save.GetEpoch() // Its terms may still be a predecessor's.
+	l.save, l.unsaved = save, true
 }

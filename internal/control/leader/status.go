@@ -63,23 +63,26 @@ type binding struct {
 	from   mono.Time
 }
 
-// noteScopedStops notes when those that have just reached the terms will bind everybody, and calls the roll for them.
+// noteScopedStops notes when the new ones will bind everybody, and calls the roll for them. Terms that lack a stop are never extended.
 func (l *Leader) noteScopedStops() {
+	from := l.book.Expires()
+	for _, t := range l.terms {
+		from = max(from, t.expires)
+	}
 	all := map[uint64]binding{}
-	for _, c := range l.decided.settings.Scoped {
+	for _, c := range l.settings.Scoped {
 		if c.Kind == ebbv1.ChangeKind_CHANGE_KIND_SCOPED_STOP {
-			all[c.Number] = cmp.Or(l.binding[c.Number], binding{l.serial, l.book.Expires()})
+			all[c.Number] = cmp.Or(l.binding[c.Number], binding{l.serial, from})
 			l.roll.Call(all[c.Number].serial)
 		}
 	}
 	l.binding = all
 }
 
-// Status fills in the parts of the cluster's status that the leader knows, for one service or with "" for all. It waits for the policy.
+// Status fills in the parts of the cluster's status that the leader knows, for one service or with "" for all.
 func (l *Leader) Status(now mono.Time, service string) (s *ebbv1.ClusterStatus, err error) {
 	s = &ebbv1.ClusterStatus{Epoch: l.epoch, Granted: map[string]float64{}}
-	l.withPolicy(now, func(now mono.Time) { s.Policy, s.Services, err = l.planner.policies.Status(now, service) })
-	if err != nil {
+	if s.Policy, s.Services, err = l.planner.policies.Status(now, service); err != nil {
 		return nil, err
 	}
 	l.placer.mu.Lock()
@@ -104,8 +107,7 @@ func (l *Leader) Status(now mono.Time, service string) (s *ebbv1.ClusterStatus, 
 	return s, nil
 }
 
-// Explain says what keeps a plan's coverage from being higher. It waits for the policy.
-func (l *Leader) Explain(now mono.Time, plan string) (e *ebbv1.Explanation, err error) {
-	l.withPolicy(now, func(now mono.Time) { e, err = l.planner.policies.Explain(now, plan) })
-	return e, err
+// Explain says what keeps a plan's coverage from being higher.
+func (l *Leader) Explain(now mono.Time, plan string) (*ebbv1.Explanation, error) {
+	return l.planner.policies.Explain(now, plan)
 }

@@ -87,6 +87,9 @@ func (h *Holder) Accept(now mono.Time, o Offer) bool {
 	return true
 }
 
+// Asked is when the request of an offer that has just been accepted was sent.
+func (h *Holder) Asked(request uint64) mono.Time { return h.sent[request%remembered] }
+
 // Expires is when the lease ends.
 func (h *Holder) Expires() mono.Time { return h.expires }
 

@@ -52,9 +52,11 @@ func (m *Market) Forecast(pool int, zones []Zone, attempts []float64, ample map[
 			z.prices[other] = price
 		}
 	}
-	f.m.solve(noPool)
 	return f
 }
+
+// Solve finds the prices at the present supply. It must come first.
+func (f *Forecast) Solve() { f.m.solve(noPool) }
 
 // Zones returns those of the forecast, in the order that its other methods go by.
 func (f *Forecast) Zones() []Zone { return f.m.Zones() }

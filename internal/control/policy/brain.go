@@ -97,14 +97,15 @@ type Brain struct {
 	plans []*plan
 
 	accounts  accounts
-	drawnPool int // the last that DrawCurves looked at
+	drawnPool int // the last that Survey looked at
 	// unlimited is the supply that the latest market would have had with no limit and no stopped zone.
 	unlimited []market.Zone
 
-	market   *market.Market // the latest; nil until there is a sample
-	handover *handover
-	out      Output
-	held     heldCutoffs
+	market      *market.Market // the latest; nil until there is a sample
+	handover    *handover
+	out         Output
+	held        heldCutoffs
+	serialsFrom uint64
 
 	learnedAt, pricedAt, savedAt, tickAt mono.Time
 	// resumedAt is when supply has ramped up again after the last stop.
@@ -142,6 +143,9 @@ func New(cfg *config.Config, saved *pb.PolicyState, now mono.Time, seed uint64) 
 	b.restoreSpellings(now, saved.GetTerms().GetEndpoints())
 	return b
 }
+
+// ContinueFrom numbers the terms from after serial, for a Brain that replaces another under the same leader.
+func (b *Brain) ContinueFrom(serial uint64) { b.serialsFrom = serial }
 
 // SetConfig replaces the configuration. What was learned about a pool, or about
 // the same version of a plan, is kept.
@@ -310,7 +314,7 @@ func (b *Brain) publish(now mono.Time) {
 	old := b.out.Terms
 	if terms != old {
 		b.out.Restrained = b.out.Restrained || beginsRest(terms.Cuts, old.GetCuts()) || beginsRest(terms.CellCuts, old.GetCellCuts())
-		terms.Serial = old.GetSerial() + 1
+		terms.Serial = max(old.GetSerial(), b.serialsFrom) + 1
 		b.out.Terms, b.out.Cut = terms, b.urgent || b.held.farAbove(terms.Endpoints)
 		b.held.add(terms.Endpoints, b.out.Cut)
 	}

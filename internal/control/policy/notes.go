@@ -71,30 +71,7 @@ func (b *Brain) strayShards() (notes []string) {
 // unusedNames points out the service's own settings that no request has met.
 func (b *Brain) unusedNames() []string {
 	if len(b.cfg.Services) > 0 { // The rest may be meant for another service.
-		return unusedIn(&config.Config{Endpoints: b.cfg.Services[0].Endpoints}, b)
+		return b.Overview().unusedIn(&config.Config{Endpoints: b.cfg.Services[0].Endpoints})
 	}
-	return unusedIn(b.cfg, b)
-}
-
-// UnusedNames points out the settings for all services that no request of any has met.
-func UnusedNames(cfg *config.Config, services ...*Brain) []string {
-	return firstFew(unusedIn(cfg, services...))
-}
-
-func unusedIn(cfg *config.Config, services ...*Brain) (notes []string) {
-	if !slices.ContainsFunc(services, func(b *Brain) bool { return b.market != nil }) {
-		return nil
-	}
-	note := func(kind, name string, seen func(*Brain) bool) {
-		if !slices.ContainsFunc(services, seen) {
-			notes = append(notes, fmt.Sprintf("The configuration lists the %s %q, which no recent request names.", kind, name))
-		}
-	}
-	for _, s := range cfg.Segments {
-		note("segment", s.Name, func(b *Brain) bool { return b.traffic.segments[spelling.Key(s.Name)] != nil })
-	}
-	for _, e := range cfg.Endpoints {
-		note("endpoint", e.Name, func(b *Brain) bool { _, _, seen := spelling.Find(b.endpoints, e.Name); return seen })
-	}
-	return notes
+	return b.Overview().unusedIn(b.cfg)
 }

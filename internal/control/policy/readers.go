@@ -52,11 +52,13 @@ type storeReader struct {
 	trips, squares float64
 }
 
-// AddStoreNeeds adds this service's to those of others.
-func (b *Brain) AddStoreNeeds(needs map[string]StoreNeed) {
+// StoreNeeds returns the service's own, by store.
+func (b *Brain) StoreNeeds() map[string]StoreNeed {
+	needs := map[string]StoreNeed{}
 	for name := range b.readers.stores {
-		needs[name] = needs[name].With(b.ownStoreNeed(name))
+		needs[name] = b.ownStoreNeed(name)
 	}
+	return needs
 }
 
 // SetStoreNeeds takes those of all services. The caller must not change them afterwards.

@@ -9,26 +9,51 @@ import (
 	"github.com/lanternfeed/ebb/internal/base/spelling"
 	"github.com/lanternfeed/ebb/internal/control/advice"
 	"github.com/lanternfeed/ebb/internal/control/cells"
+	"github.com/lanternfeed/ebb/internal/control/market"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
-// DrawCurves samples the demand for one pool of replicas, and reports whether any was due. It takes as long as
-// several steps of pricing. Output.Needs and the advice rest on it.
+// A Survey samples the demand for one pool of replicas. Output.Needs and the advice rest on it.
+type Survey struct {
+	demand *advice.Demand
+	at     mono.Time
+	pool   advice.Pool
+	turn   int
+	// forecast is nil if there are no requests.
+	forecast *market.Forecast
+	layout   advice.Layout
+	samples  []advice.Sample
+}
+
+// Survey returns one that is due, or nil.
 // A stop leaves the advice as it was, since replicas are slow to come back. It ignores limits, which more replicas would only undo.
-func (b *Brain) DrawCurves(now mono.Time) bool {
+func (b *Brain) Survey(now mono.Time) *Survey {
 	if b.allowed() == 0 || now < b.resumedAt || b.market == nil && !b.traffic.idle() {
-		return false
+		return nil
 	}
 	for range b.pools {
 		b.drawnPool = (b.drawnPool + 1) % len(b.pools)
 		p := b.pools[b.drawnPool]
 		if due, turn := p.demand.Due(now); due && p.Opportunistic {
-			p.demand.Learn(now, b.facts(p), b.sampleDemand(b.drawnPool, turn))
-			return true
+			s := &Survey{demand: &p.demand, at: now, pool: b.facts(p), turn: turn}
+			if !b.traffic.idle() {
+				s.forecast, s.layout = b.forecast(b.drawnPool, turn)
+			}
+			return s
 		}
 	}
-	return false
+	return nil
 }
+
+// Draw does the work, which takes as long as several pricings. The Brain may be in use meanwhile.
+func (s *Survey) Draw() {
+	if s.forecast != nil {
+		s.samples = s.demand.Draw(s.forecast, s.pool, s.layout, s.turn)
+	}
+}
+
+// Learn gives the Brain what has been drawn, and counts as a use of it.
+func (s *Survey) Learn() { s.demand.Learn(s.at, s.pool, s.samples) }
 
 // Idle reports whether no request has been heard of for a while.
 func (b *Brain) Idle() bool { return b.traffic.idle() }
@@ -47,11 +72,8 @@ func (b *Brain) facts(p *pool) advice.Pool {
 	return facts
 }
 
-// sampleDemand counts plans as fully grown, since they cannot grow without replicas. The governor's cuts stand.
-func (b *Brain) sampleDemand(pool, turn int) (samples []advice.Sample) {
-	if b.traffic.idle() {
-		return nil
-	}
+// forecast counts plans as fully grown, since they cannot grow without replicas. The governor's cuts stand.
+func (b *Brain) forecast(pool, turn int) (*market.Forecast, advice.Layout) {
 	var attempts []float64
 	for _, p := range b.plans {
 		attempts = append(attempts, max(b.cutTo(p), leastTolled))
@@ -64,7 +86,7 @@ func (b *Brain) sampleDemand(pool, turn int) (samples []advice.Sample) {
 			layout.Cells[w.Zone]++
 		}
 	}
-	return p.demand.Draw(b.market.Forecast(pool, b.unlimited, attempts, b.partners(p), turn), b.facts(p), layout, turn)
+	return b.market.Forecast(pool, b.unlimited, attempts, b.partners(p), turn), layout
 }
 
 // partners returns the other pools of replicas that some plan needs beside this one, by their place, with what a millisecond
@@ -101,24 +123,26 @@ func (b *Brain) learnMoves(to *pool, elapsed time.Duration, r *pb.PoolReport) {
 	}
 }
 
-// Demand returns what DrawCurves has learned of one of the service's pools.
-func (b *Brain) Demand(name string) *advice.Demand {
-	return &b.pools[slices.IndexFunc(b.pools, func(p *pool) bool { return p.Name == name })].demand
-}
-
-func (b *Brain) advice() (all []*pb.Advice) {
+// Demands returns what surveys have learned, by pool. Only they change it, and pricing reads nothing that a Join writes.
+func (b *Brain) Demands() map[string]*advice.Demand {
+	all := map[string]*advice.Demand{}
 	for _, p := range b.pools {
-		all = append(all, b.Advice(p.Name, &p.demand)...)
+		all[p.Name] = &p.demand
 	}
 	return all
 }
 
-// Advice has an entry for each zone with requests or with replicas, and at least one, unless it is too early to say.
-func (b *Brain) Advice(pool string, demand *advice.Demand) []*pb.Advice {
-	all, known := demand.Advice()
-	if !known {
-		return nil
+func (b *Brain) advice() (all []*pb.Advice) {
+	for _, p := range b.pools {
+		if own, known := p.demand.Advice(); known {
+			all = append(all, b.WithCores(p.Name, own)...)
+		}
 	}
+	return all
+}
+
+// WithCores completes the advice on a pool. It then has an entry for each zone with requests or with replicas, and at least one.
+func (b *Brain) WithCores(pool string, all []*pb.Advice) []*pb.Advice {
 	for _, r := range b.reach[pool] {
 		i := slices.IndexFunc(all, func(a *pb.Advice) bool { return a.Zone == r.Zone })
 		if i < 0 {

@@ -56,19 +56,8 @@ func (b *Brain) Status(now mono.Time) *pb.PolicyStatus {
 	for i := range b.plans {
 		s.Plans = append(s.Plans, b.planStatus(i, recent))
 	}
-	s.WastedShare = WastedShare(b)
+	s.WastedShare = b.Overview().WastedShare()
 	return s
-}
-
-// WastedShare is the part of some services' recent extra CPU that reached no enhanced reply.
-func WastedShare(services ...*Brain) float64 {
-	var used, wasted float64
-	for _, b := range services {
-		for _, p := range b.plans {
-			used, wasted = used+p.recent.used, wasted+p.recent.wasted()
-		}
-	}
-	return ratio(wasted, used)
 }
 
 // stolen is the share of reserved cores' time that hypervisors take.

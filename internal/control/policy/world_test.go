@@ -273,7 +273,10 @@ func (w *world) exchange() {
 		w.saved = w.out.Save
 	}
 	if w.advised {
-		w.brain.DrawCurves(w.now)
+		if s := w.brain.Survey(w.now); s != nil {
+			s.Draw()
+			s.Learn()
+		}
 	}
 	w.trace(turn)
 	if w.terms == nil || w.terms.Terms() != w.out.Terms {

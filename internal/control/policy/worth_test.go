@@ -111,7 +111,7 @@ func TestAdviceStartsFromNoReplicasAndHoldsStill(t *testing.T) {
 
 func BenchmarkDemandCurves(b *testing.B) {
 	w := settled(b, twoLevers)
-	for turn := 0; b.Loop(); turn++ {
-		w.brain.sampleDemand(0, turn)
+	for b.Loop() {
+		w.brain.Survey(w.now.Add(time.Minute)).Draw()
 	}
 }

@@ -16,11 +16,6 @@ const (
 
 // governAcross looks for the harm that one service's plans do to another, if that is due.
 func (a *All) governAcross(now mono.Time) {
-	for _, s := range a.list {
-		if s.out.Step != nil {
-			s.steps = append(s.steps[max(len(s.steps)+1-waitingSteps, 0):], *s.out.Step)
-		}
-	}
 	elapsed := now.Sub(a.governedAt)
 	if elapsed < harmStep {
 		return
@@ -40,7 +35,11 @@ func (a *All) governAcross(now mono.Time) {
 func (a *All) hold(urgent bool) {
 	held := a.across.Held()
 	for _, s := range a.list {
-		s.HoldForOthers(held[s.name], urgent)
+		s.urgentHold = s.urgentHold || urgent
+		s.tell(ofHarm, func() {
+			s.HoldForOthers(held[s.name], s.urgentHold)
+			s.urgentHold = false
+		})
 	}
 }
 

@@ -19,13 +19,10 @@ const (
 // Hear takes the reports in a relay's request, which the caller must not change afterwards.
 // savedEpoch is that of the predecessor whose state the policies started from.
 func (a *All) Hear(now mono.Time, req *pb.RelayRequest, savedEpoch uint64) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
 	hear := func(s *service, r *pb.Report, termsEpoch, termsNumber uint64) {
-		if r != nil {
-			s.Report(now, r)
-		}
-		if req.GetLeased() && termsEpoch == savedEpoch {
-			s.InForce(now, termsNumber)
-		}
+		s.hear(heard{r, req.GetLeased() && termsEpoch == savedEpoch, termsNumber})
 	}
 	a.noteRelay(now)
 	hear(a.list[0], a.keepCommon(req.GetReport()), req.GetTermsEpoch(), req.GetTermsNumber())
@@ -59,7 +56,7 @@ func (a *All) keepCommon(r *pb.Report) *pb.Report {
 }
 
 // shareReports gives each service what has been reported of its pools and caps, with the work of its own plans only.
-func (a *All) shareReports(now mono.Time) {
+func (a *All) shareReports() {
 	r := a.common.Drain()
 	if r == nil {
 		return
@@ -88,14 +85,24 @@ func (a *All) shareReports(now mono.Time) {
 				own.Draws = append(own.Draws, r.Draws[i])
 			}
 		}
-		s.Report(now, own)
+		s.hear(heard{report: own})
 	}
 }
 
-// Gates takes the whole list of live gates. The default service gets those of pools that are not configured, to point them out.
+// Gates takes the whole list of live gates.
 func (a *All) Gates(now mono.Time, gates []policy.Gate) {
-	if a.gates = gates; len(a.list) == 1 {
-		a.list[0].Gates(now, gates)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.gates = gates
+	a.tellGates(now)
+}
+
+// tellGates gives the default service those of pools that are not configured, to point them out.
+func (a *All) tellGates(now mono.Time) {
+	gates := a.gates
+	tell := func(s *service, own []policy.Gate) { s.tell(ofGates, func() { s.Gates(now, own) }) }
+	if len(a.list) == 1 {
+		tell(a.list[0], gates)
 		return
 	}
 	byPool := map[string][]policy.Gate{}
@@ -114,35 +121,52 @@ func (a *All) Gates(now mono.Time, gates []policy.Gate) {
 		for _, p := range s.config.Pools {
 			own = append(own, byPool[p.Name]...)
 		}
-		s.Gates(now, own)
+		tell(s, own)
 		own = nil
 	}
 }
 
 // Reach takes the places that each pool's gates serve.
 func (a *All) Reach(reach map[string][]cells.Reach) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
 	a.reach = reach
+	a.tellReach()
+}
+
+func (a *All) tellReach() {
+	reach := a.reach
 	for _, s := range a.list {
-		s.Reach(reach)
+		s.tell(ofReach, func() { s.Reach(reach) })
 	}
 }
 
 // Estimates gives each service the ledger's latest for its own plans. e may be nil.
 func (a *All) Estimates(now mono.Time, e *pb.Estimates) {
-	if a.estimates = e; e == nil {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.estimates = e
+	a.tellEstimates(now)
+}
+
+func (a *All) tellEstimates(now mono.Time) {
+	e := a.estimates
+	if e == nil {
 		return
 	}
 	estimates, guardrails := byOwner(a, e.Estimates, (*pb.Estimate).GetPlan), byOwner(a, e.Guardrails, (*pb.GuardrailVerdict).GetPlan)
 	for _, s := range a.list {
 		own := policy.Shallow(e)
 		own.Estimates, own.Guardrails = estimates[s], guardrails[s]
-		s.Estimates(now, own)
+		s.tell(ofEstimates, func() { s.Estimates(now, own) })
 	}
 }
 
 // SetClock gives the wall clock at now, which times quiet periods.
 func (a *All) SetClock(now mono.Time, unixMs int64) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
 	for _, s := range a.list {
-		s.SetClock(now, unixMs)
+		s.tell(ofClock, func() { s.SetClock(now, unixMs) })
 	}
 }

@@ -1,12 +1,14 @@
 package services
 
 import (
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/base/spelling"
 	"github.com/lanternfeed/ebb/internal/control/cells"
+	"github.com/lanternfeed/ebb/internal/control/lease"
 	"github.com/lanternfeed/ebb/internal/control/policy"
 )
 
@@ -48,22 +50,28 @@ func (a *All) divide(now mono.Time) {
 	tokens := make([]ask, len(a.list))
 	for i, s := range a.list {
 		s.portion.Sample = min(max(fullSamples/float64(len(a.list)), leastSample), 1)
-		tokens[i].wants = s.Rate() / max(a.settings.Config.Measure.MaxTokensPerSecond, 1e-9)
+		if !s.busy {
+			s.rate = s.Rate()
+		}
+		tokens[i].wants = s.rate / max(a.settings.Config.Measure.MaxTokensPerSecond, 1e-9)
 	}
 	for key, users := range a.users {
 		if at, divided := a.divideAt[key]; !divided || now >= at {
-			a.divideAt[key] = now.Add(min(time.Duration(divideSites(key, users))*restPerAsk, longestRest))
+			a.divideAt[key] = now.Add(min(time.Duration(divideSites(now, key, users))*restPerAsk, longestRest))
 		}
 	}
 	for i, part := range split(tokens) {
-		a.list[i].portion.Tokens = part
-		a.list[i].SetPortion(a.list[i].portion)
+		s := a.list[i]
+		s.portion.Tokens = part
+		p := s.portion
+		p.Of, p.Sites = maps.Clone(p.Of), maps.Clone(p.Sites)
+		s.tell(ofPortion, func() { s.SetPortion(p) })
 	}
 }
 
 // divideSites splits each site of a pool apart, among the services that reach it. So what a service
 // leaves unused in one zone, shard or cell takes nothing from its part of another. It returns how many asks there were.
-func divideSites(key policy.Shared, users []*service) (asked int) {
+func divideSites(now mono.Time, key policy.Shared, users []*service) (asked int) {
 	type claims struct {
 		users []int
 		sizes []float64
@@ -73,7 +81,11 @@ func divideSites(key policy.Shared, users []*service) (asked int) {
 	parts := make([]map[cells.Site]float64, len(users))
 	for i, s := range users {
 		share := s.config.Services[0].Shares[spelling.Key(key.Pool+key.Cap)]
-		for at, use := range s.out.Uses[key] {
+		uses := s.out.Uses[key]
+		if now.Sub(s.turnAt) > lease.Max { // Its terms have ended.
+			uses = nil
+		}
+		for at, use := range uses {
 			c := sites[at]
 			if c == nil {
 				c = &claims{}
@@ -82,8 +94,8 @@ func divideSites(key policy.Shared, users []*service) (asked int) {
 			wants := max(headroom*use.Wants, min(shareHeadroom*use.Wants, share), least)
 			c.users, c.sizes, c.asks = append(c.users, i), append(c.sizes, use.Size), append(c.asks, ask{wants, share})
 		}
-		asked += len(s.out.Uses[key])
-		parts[i] = make(map[cells.Site]float64, len(s.out.Uses[key]))
+		asked += len(uses)
+		parts[i] = make(map[cells.Site]float64, len(uses))
 		s.portion.Sites[key], overall[i].guaranteed = parts[i], share
 	}
 	got := make([][]float64, len(users))

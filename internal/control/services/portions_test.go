@@ -25,6 +25,6 @@ func BenchmarkDividing(b *testing.B) {
 		})
 	}
 	for b.Loop() {
-		divideSites(key, users)
+		divideSites(0, key, users)
 	}
 }

@@ -2,8 +2,6 @@ package services
 
 import (
 	"cmp"
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
@@ -13,8 +11,8 @@ import (
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
-// drawEvery keeps demand curves to about a tenth of a core, however many services there are.
-const drawEvery = 125 * time.Millisecond
+// DrawEvery is the least time between two demand curves, however many services there are.
+const DrawEvery = 125 * time.Millisecond
 
 // Relays count as out of touch after relaysSilent. Once they are back, clients have clientsReturn to find them.
 const relaysSilent, clientsReturn = 3 * time.Second, 10 * time.Second
@@ -27,18 +25,37 @@ func (a *All) noteRelay(now mono.Time) {
 	a.inTouchUntil = now.Add(relaysSilent)
 }
 
-// drawCurves gives the turn to the next service that has a curve due. Silence is a lack of demand only if requests would have been heard of.
-func (a *All) drawCurves(now mono.Time) {
-	if now.Sub(a.drawnAt) < drawEvery || now >= a.inTouchUntil {
+// DrawCurves draws the next service's demand for a pool of replicas, if that is due. It takes as long as several pricings,
+// but works on a copy, so no turn waits for it. Only one goroutine at a time may call it.
+func (a *All) DrawCurves() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	now := a.now
+	if now.Sub(a.drawnAt) < DrawEvery || now >= a.inTouchUntil {
 		return
 	}
 	a.drawnAt = now
+	// Silence is a lack of demand only if requests would have been heard of.
+	mayIdle := now.Sub(a.inTouchSince) >= clientsReturn
 	for range a.list {
 		a.drawn = (a.drawn + 1) % len(a.list)
-		if s := a.list[a.drawn]; (!s.Idle() || now.Sub(a.inTouchSince) >= clientsReturn) && s.DrawCurves(now) {
-			a.joinDemands(now)
-			return
+		s, left := a.list[a.drawn], patience/10
+		var survey *policy.Survey
+		a.read(s, &left, func() {
+			if mayIdle || !s.Idle() {
+				survey = s.Survey(now)
+			}
+		})
+		if survey == nil {
+			continue
 		}
+		a.mu.Unlock()
+		survey.Draw()
+		a.mu.Lock()
+		if a.read(s, new(patience), survey.Learn) {
+			a.joinDemands(now)
+		}
+		return
 	}
 }
 
@@ -51,23 +68,30 @@ func (a *All) findJoint() {
 			a.joint[p.Name] = cmp.Or(before[p.Name], &advice.Demand{})
 		}
 	}
+	for _, s := range a.list {
+		s.demands = s.Demands()
+	}
 }
 
 func (a *All) joinDemands(now mono.Time) {
 	for pool, joint := range a.joint {
 		var parts []*advice.Demand
 		for _, s := range a.users[policy.Shared{Pool: pool}] {
-			parts = append(parts, s.Demand(pool))
+			parts = append(parts, s.demands[pool])
 		}
 		joint.Join(now, parts)
 	}
 }
 
-// withJointAdvice replaces the services' own advice on the pools that they share.
-func (a *All) withJointAdvice(own []*pb.Advice) []*pb.Advice {
-	all := slices.DeleteFunc(own, func(each *pb.Advice) bool { return a.joint[each.Pool] != nil })
-	for _, pool := range slices.Sorted(maps.Keys(a.joint)) {
-		all = append(all, a.users[policy.Shared{Pool: pool}][0].Advice(pool, a.joint[pool])...)
+// jointAdvice returns that for the pools that a service is the first to share, without their present cores.
+func (a *All) jointAdvice(s *service) map[string][]*pb.Advice {
+	all := map[string][]*pb.Advice{}
+	for pool, joint := range a.joint {
+		if a.users[policy.Shared{Pool: pool}][0] == s {
+			if advice, known := joint.Advice(); known {
+				all[pool] = advice
+			}
+		}
 	}
 	return all
 }
@@ -75,6 +99,8 @@ func (a *All) withJointAdvice(own []*pb.Advice) []*pb.Advice {
 // Needs returns the services' demand for replicas. Where a pool is too small for them all, their demands are
 // scaled to be in proportion to their parts of it. Loans would otherwise take the replicas to the cells of the largest.
 func (a *All) Needs() (needs []*cells.Need) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
 	asks, places := map[string][]ask{}, map[string][]int{}
 	cores := map[string]float64{}
 	for pool, reach := range a.reach {

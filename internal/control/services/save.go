@@ -17,14 +17,22 @@ func (a *All) save() *pb.PolicyState {
 	var named []*pb.SavedService
 	var withdrawn []*pb.SavedWithdrawal
 	for _, s := range a.list[1:] {
-		state := policy.WithBelongings(s.saved, s.Belongings())
+		state := policy.WithBelongings(s.saved, s.held())
 		withdrawn, state.Withdrawals = append(withdrawn, state.Withdrawals...), nil
 		named = append(named, &pb.SavedService{Name: s.name, State: state})
 	}
-	all := policy.WithBelongings(a.list[0].saved, a.list[0].Belongings())
+	all := policy.WithBelongings(a.list[0].saved, a.list[0].held())
 	// Those of plans that are gone come last, and are dropped first.
 	all.Services, all.Withdrawals, all.ListsWithdrawals = named, append(withdrawn, all.Withdrawals...), true
 	return all
+}
+
+// held returns the service's belongings. If it is busy, they are no older than its last save or lasting cut.
+func (s *service) held() *pb.Belongings {
+	if !s.busy {
+		s.belongings = s.Belongings()
+	}
+	return s.belongings
 }
 
 // statesIn splits a save, which may be nil, by service.
@@ -50,13 +58,18 @@ func Bequeath(saved *pb.PolicyState) (all []*pb.Belongings) {
 
 // Inherit takes what the plans of another cluster have learned and cost, and returns a save that holds it. The origin own is this cluster's.
 func (a *All) Inherit(now mono.Time, from *pb.InheritRequest, own uint64) *pb.PolicyState {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.halt(now)
 	for s, costs := range byOwner(a, from.Costs, (*pb.PlanCost).GetName) {
 		s.InheritCosts(costs, own)
 	}
-	a.Estimates(now, acquittingNone(a.estimates))
+	a.estimates = acquittingNone(a.estimates)
+	a.tellEstimates(now)
 	for _, held := range append([]*pb.Belongings{{Withdrawals: from.Withdrawals}}, from.Belongings...) {
 		for s, part := range policy.Divide(held, a.owner) {
 			s.Merge(now, part)
+			s.hurried = true
 		}
 		a.restoreAcross(func(plan string) bool {
 			return slices.ContainsFunc(held.Governor.GetCuts(), func(c *pb.SavedCut) bool { return c.Plan == plan })

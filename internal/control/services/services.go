@@ -3,13 +3,15 @@
 //
 // Each service has its own sample, prices, cutoffs and guards. So the limits on plans, pools and endpoints
 // are each service's, a client's terms hold only its own, and no two services' values are ever compared.
+//
+// Each also has its own clock. Its work is done in turns, which may run on any goroutine and hold no lock.
+// The little that concerns all services is done in Share and Collect, from what each last said.
 package services
 
 import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
@@ -18,10 +20,8 @@ import (
 	"github.com/lanternfeed/ebb/internal/control/binning"
 	"github.com/lanternfeed/ebb/internal/control/cells"
 	"github.com/lanternfeed/ebb/internal/control/governor"
-	"github.com/lanternfeed/ebb/internal/control/market"
 	"github.com/lanternfeed/ebb/internal/control/meter"
 	"github.com/lanternfeed/ebb/internal/control/policy"
-	"github.com/lanternfeed/ebb/internal/ops/config"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -30,21 +30,29 @@ const (
 	shareEvery = 125 * time.Millisecond
 	// Services take their steps at different times within stagger, so that none waits long for the others.
 	stagger = 500 * time.Millisecond
-	// servicesPerCore is well under what one core can price.
-	servicesPerCore = 48
 	// saveGap is the least time between two saves of several services.
 	saveGap = time.Second
 )
 
-// All is every service's policy. It is not safe for concurrent use.
+// All is every service's policy. Only one goroutine at a time may tell it things, or call Share and Collect.
+// Any number may take turns, draw curves and ask for status beside that one.
 type All struct {
-	seed     uint64 // for the next service that starts
-	settings Settings
-	list     []*service // the default one first
-	byName   map[string]*service
-	byPlan   map[string]*service // by spelling.Key
-	users    map[policy.Shared][]*service
-	divideAt map[policy.Shared]mono.Time // when each is next due
+	// Pause sleeps for about 2 ms, while a service is busy. It may be nil if one goroutine does everything.
+	Pause func()
+
+	mu         sync.Mutex // never held during a turn
+	now        mono.Time  // of the latest Share
+	round      uint64     // counts those
+	halted     bool
+	changes    []Change // since the last Collect
+	restrained bool     // likewise
+	seed       uint64   // for the next service that starts
+	settings   Settings
+	list       []*service // the default one first
+	byName     map[string]*service
+	byPlan     map[string]*service // by spelling.Key
+	users      map[policy.Shared][]*service
+	divideAt   map[policy.Shared]mono.Time // when each is next due
 
 	// What the services were last told, for those that are added.
 	gates     []policy.Gate
@@ -67,37 +75,49 @@ type All struct {
 	strays map[string]mono.Time
 }
 
-type service struct {
-	*policy.Brain
-	name    string
-	config  *config.Config
-	portion policy.Portion
-	out     policy.Output
-	saved   *pb.PolicyState        // the latest, or nil
-	steps   []governor.ServiceStep // those that governAcross has yet to take
-}
-
 // New starts a leader's policies. saved is the last state that a predecessor gave out, or nil.
 func New(now mono.Time, s Settings, saved *pb.PolicyState, seed uint64) *All {
 	a := &All{seed: seed, common: meter.NewMerger(seed), sharedAt: now, savedAt: now, inTouchUntil: now, governedAt: now, strays: map[string]mono.Time{}}
 	a.configure(now, s, statesIn(saved))
-	a.Set(now, s)
 	return a
 }
 
-// Set takes the operators' decisions. It is cheap if they have not changed.
+// Set takes the operators' decisions. It is cheap if they have not changed. A new configuration waits up to half a second for turns to end.
 func (a *All) Set(now mono.Time, s Settings) {
-	if s.Config != a.settings.Config || !s.sameScopes(a.settings) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	switch {
+	case s.Config != a.settings.Config:
+		a.halt(now)
 		a.configure(now, s, nil)
-	}
-	a.settings = s
-	for _, each := range a.list {
-		each.SetLimit(now, s.Limit)
-		each.Stop(now, s.Stopped)
+	case !s.sameScopes(a.settings):
+		limits := s.limits()
+		for i, cfg := range s.Config.ByService() {
+			each, cfg := a.list[i], s.scoped(cfg)
+			each.config = cfg
+			each.tell(ofScopes, func() {
+				each.SetConfig(now, cfg)
+				each.SetLimits(now, limits)
+			})
+		}
+		fallthrough
+	case !s.Same(a.settings):
+		a.command(now, s)
 	}
 }
 
-// configure starts and ends services. A new one starts from its saved state, if there is one.
+func (a *All) command(now mono.Time, settings Settings) {
+	a.settings = settings
+	for _, s := range a.list {
+		s.hurried = true
+		s.tell(ofCommands, func() {
+			s.SetLimit(now, settings.Limit)
+			s.Stop(now, settings.Stopped)
+		})
+	}
+}
+
+// configure starts and ends services, none of which may be busy. A new one starts from its saved state, if there is one.
 func (a *All) configure(now mono.Time, settings Settings, states map[string]*pb.PolicyState) {
 	before, held := a.byName, map[string]*pb.Belongings{}
 	for name, s := range before {
@@ -116,8 +136,7 @@ func (a *All) configure(now mono.Time, settings Settings, states map[string]*pb.
 		s := before[name]
 		if s == nil {
 			began := now.Add(-stagger * time.Duration(i) / time.Duration(len(configs)))
-			s = &service{name: name, saved: states[name], Brain: policy.New(cfg, states[name], began, a.seed)}
-			a.seed++
+			s = a.start(began, name, cfg, states[name])
 		}
 		if s.SetConfig(now, cfg); len(settings.Scoped)+len(a.settings.Scoped) > 0 {
 			s.SetLimits(now, limits)
@@ -129,16 +148,19 @@ func (a *All) configure(now mono.Time, settings Settings, states map[string]*pb.
 	}
 	a.handOut(now, held)
 	former := a.settings.Config
-	a.settings = settings
+	a.command(now, settings)
 	a.reconfigureAcross(former)
 	a.findShared()
 	a.findJoint()
 	a.divide(now)
 	if a.gates != nil {
-		a.Gates(now, a.gates)
+		a.tellGates(now)
 	}
-	a.Reach(a.reach)
-	a.Estimates(now, a.estimates)
+	a.tellReach()
+	a.tellEstimates(now)
+	for _, s := range a.list {
+		s.belongings = s.Belongings()
+	}
 }
 
 // owner returns a plan's service. The default one keeps what is known of plans that are no longer configured.
@@ -177,77 +199,65 @@ func byOwner[T any](a *All, list []T, plan func(T) string) map[*service][]T {
 	return sorted
 }
 
-// Change is one service's new terms.
-type Change struct {
-	Service string
-	Terms   *pb.Terms
-	// Cut says that they should reach clients without waiting for their renewals.
-	Cut bool
-}
-
-// Advance does whatever is due. save, if not nil, is the state to hand to a successor.
-func (a *All) Advance(now mono.Time) (changes []Change, save *pb.PolicyState) {
+// Share passes on what the services have in common, and makes their turns due. Turns take now as their time.
+func (a *All) Share(now mono.Time) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.now, a.round = now, a.round+1
 	if now.Sub(a.sharedAt) >= shareEvery && len(a.list) > 1 {
 		a.sharedAt = now
-		a.shareReports(now)
+		a.shareReports()
 		a.shareStoreNeeds()
 		a.divide(now)
 		a.separateLayouts(now)
 	}
-	for i, out := range a.advanceEach(now) {
-		s := a.list[i]
-		if out.Terms != s.out.Terms {
-			change := Change{s.name, out.Terms, out.Cut}
-			if len(a.list) > 1 {
-				change.Terms = market.Normalized(out.Terms)
-			}
-			changes = append(changes, change)
-		}
-		if s.out = out; out.Save != nil {
-			s.saved, a.unsaved = out.Save, true
-		}
-	}
+}
+
+// Result is what the turns that have ended have come to.
+type Result struct {
+	// Changes has one for each turn, in order.
+	Changes []Change
+	// Save, if not nil, is the state to hand to a successor. Restrained says that it has a lasting cut, and so should not wait.
+	Save       *pb.PolicyState
+	Restrained bool
+}
+
+// Collect returns what is new since the last call.
+func (a *All) Collect(now mono.Time) Result {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	r := Result{Changes: a.changes, Restrained: a.restrained}
+	a.changes, a.restrained = nil, false
 	a.governAcross(now)
-	a.drawCurves(now)
-	if a.Restrained() || a.unsaved && now.Sub(a.savedAt) >= saveGap {
-		save, a.savedAt, a.unsaved = a.save(), now, false
+	if r.Restrained || a.unsaved && now.Sub(a.savedAt) >= saveGap {
+		r.Save, a.savedAt, a.unsaved = a.save(), now, false
 	}
-	return changes, save
+	return r
 }
 
-// Restrained reports whether the latest Advance gave some plan a lasting cut. Its save should then not wait.
-func (a *All) Restrained() bool {
-	return slices.ContainsFunc(a.list, func(s *service) bool { return s.out.Restrained })
+// TakeTurns takes all that are due, one after another, and then draws a curve if one is.
+func (a *All) TakeTurns() {
+	for t := a.Next(); t != nil; t = a.Next() {
+		t.Run(nil)
+	}
+	a.DrawCurves()
 }
 
+// separateLayouts leaves a service that is busy for the next time.
 func (a *All) separateLayouts(now mono.Time) {
-	all := make([]*binning.Layouts, len(a.list))
-	for i, s := range a.list {
-		all[i] = s.Layouts()
+	var all []*binning.Layouts
+	for _, s := range a.list {
+		if !s.busy {
+			all = append(all, s.Layouts())
+		}
 	}
 	binning.Separate(now, all)
 }
 
-// advanceEach uses several cores if there are many services. They share nothing that changes, so the result is the same.
-func (a *All) advanceEach(now mono.Time) []policy.Output {
-	outs := make([]policy.Output, len(a.list))
-	var next atomic.Int64
-	work := func() {
-		for i := next.Add(1) - 1; i < int64(len(outs)); i = next.Add(1) - 1 {
-			outs[i] = a.list[i].Advance(now)
-		}
-	}
-	var others sync.WaitGroup
-	for range len(a.list) / servicesPerCore {
-		others.Go(work)
-	}
-	work()
-	others.Wait()
-	return outs
-}
-
 // Budgets returns what each pool's gates may do. For a shared pool, that is the mean of its services' budgets by their portions.
 func (a *All) Budgets() map[string]float64 {
+	a.mu.Lock()
+	defer a.mu.Unlock()
 	shares := map[string]float64{}
 	for _, s := range a.list {
 		for name, budget := range s.out.Pools {
@@ -266,6 +276,8 @@ func (a *All) Budgets() map[string]float64 {
 
 // Pools lists each service's, or nothing if there is only the default service.
 func (a *All) Pools() (all []*pb.ServicePools) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
 	if len(a.list) == 1 {
 		return nil
 	}

@@ -2,6 +2,7 @@ package services
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/base/spelling"
+	"github.com/lanternfeed/ebb/internal/control/lease"
 	"github.com/lanternfeed/ebb/internal/control/policy"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -18,9 +20,15 @@ import (
 // mostListed bounds the names in an error, and the notes of all services together.
 const mostListed = 20
 
+// ErrBusy says that a service's turn has gone on for too long to wait for.
+var ErrBusy = errors.New("the leader is busy")
+
 // Status describes one service, or all together if name is "". It also lists the services described, if any has a name.
+// It reads each between two of its turns, and only names one that stays busy for a second.
 func (a *All) Status(now mono.Time, name string) (*pb.PolicyStatus, []*pb.ServiceStatus, error) {
-	described := a.list
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	described, settings, several := a.list, a.settings, len(a.list) > 1
 	if name != "" {
 		if described = []*service{a.byName[spelling.Key(name)]}; described[0] == nil {
 			return nil, nil, fmt.Errorf("there is no service %q; the configuration has %s", name, some(slices.Sorted(maps.Keys(a.byName))[1:]))
@@ -28,21 +36,41 @@ func (a *All) Status(now mono.Time, name string) (*pb.PolicyStatus, []*pb.Servic
 	}
 	var each []*pb.PolicyStatus
 	var list []*pb.ServiceStatus
+	var overview policy.Overview
+	joint, left := map[string][]*pb.Advice{}, patience
 	for _, s := range described {
-		status := s.Status(now)
-		if each = append(each, status); len(a.list) > 1 {
+		status, shared := &pb.PolicyStatus{Stopped: settings.Stopped, Limit: settings.Limit, GuardLimit: 1}, a.jointAdvice(s)
+		if !a.read(s, &left, func() {
+			status = s.Status(now)
+			overview.Add(s.Overview())
+			for pool, advice := range shared {
+				joint[pool] = s.WithCores(pool, advice)
+			}
+		}) {
+			status.Notes = []string{"The leader is " + s.delay(now) + "."}
+			for _, p := range s.config.Plans { // A stop checks its plan's name against these.
+				status.Plans = append(status.Plans, &pb.PlanStatus{Name: p.Name, Version: p.Version, Mode: p.Mode, Users: p.Users})
+			}
+		}
+		if each = append(each, status); several {
 			list = append(list, s.summary(status))
 		}
 		if len(described) > 1 && s.name != "" {
 			s.sign(status)
 		}
 	}
+	a.mu.Unlock()
 	all := join(each)
+	a.mu.Lock()
 	if len(described) > 1 {
-		all.Advice, all.WastedShare = a.withJointAdvice(all.Advice), policy.WastedShare(a.brains()...)
+		all.Advice = slices.DeleteFunc(all.Advice, func(own *pb.Advice) bool { return a.joint[own.Pool] != nil })
+		for _, pool := range slices.Sorted(maps.Keys(joint)) {
+			all.Advice = append(all.Advice, joint[pool]...)
+		}
+		all.WastedShare = overview.WastedShare()
 	}
-	if len(a.list) > 1 {
-		all.Notes = append(all.Notes, policy.UnusedNames(a.settings.Config, a.brains()...)...)
+	if several {
+		all.Notes = append(all.Notes, a.unusedNames(&overview, described)...)
 	}
 	for _, stray := range slices.Sorted(maps.Keys(a.strays)) {
 		all.Notes = append(all.Notes, fmt.Sprintf("Clients state the service %q, which no plan names, so they count as the default service.", stray))
@@ -50,11 +78,19 @@ func (a *All) Status(now mono.Time, name string) (*pb.PolicyStatus, []*pb.Servic
 	return all, list, nil
 }
 
-func (a *All) brains() (all []*policy.Brain) {
+// unusedNames first adds the services that were not described to the overview of those that were.
+func (a *All) unusedNames(overview *policy.Overview, described []*service) []string {
 	for _, s := range a.list {
-		all = append(all, s.Brain)
+		if len(described) == 1 && s != described[0] && !s.busy {
+			overview.Add(s.Overview())
+		}
 	}
-	return all
+	return overview.UnusedNames(a.settings.Config)
+}
+
+func (s *service) delay(now mono.Time) string {
+	return fmt.Sprintf("still working on the prices that it began %.1f s ago, so it cannot say more. Clients do no extra work once their prices are %.1f s old",
+		now.Sub(s.turnAt).Seconds(), lease.Max.Seconds())
 }
 
 func some(names []string) string {
@@ -126,11 +162,17 @@ func distinct[T any](list []T, key func(T) [2]string) []T {
 
 // Explain says what keeps a plan's coverage from being higher.
 func (a *All) Explain(now mono.Time, plan string) (*pb.Explanation, error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
 	s := a.byPlan[spelling.Key(plan)]
 	if s == nil && len(a.list) > 1 {
 		return nil, fmt.Errorf("there is no plan %q; the configuration has %s", plan, some(slices.Sorted(maps.Keys(a.byPlan))))
 	}
-	e, err := a.owner(plan).Explain(now, plan)
+	var e *pb.Explanation
+	var err error
+	if s = a.owner(plan); !a.read(s, new(patience), func() { e, err = s.Explain(now, plan) }) {
+		return nil, fmt.Errorf("%w: it is %s", ErrBusy, s.delay(now))
+	}
 	if err == nil && a.settings.StopOf(plan, "") != nil {
 		e.Constraints = []*pb.Constraint{{Kind: "stop", Name: e.Plan, Share: 1, Detail: fmt.Sprintf("An operator has stopped this plan. `ebb resume --plan %s` lifts that.", e.Plan)}}
 	}

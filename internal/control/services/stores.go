@@ -6,9 +6,14 @@ import "github.com/lanternfeed/ebb/internal/control/policy"
 func (a *All) shareStoreNeeds() {
 	needs := map[string]policy.StoreNeed{}
 	for _, s := range a.list {
-		s.AddStoreNeeds(needs)
+		if !s.busy {
+			s.storeNeeds = s.StoreNeeds()
+		}
+		for name, need := range s.storeNeeds {
+			needs[name] = needs[name].With(need)
+		}
 	}
 	for _, s := range a.list {
-		s.SetStoreNeeds(needs)
+		s.tell(ofStoreNeeds, func() { s.SetStoreNeeds(needs) })
 	}
 }

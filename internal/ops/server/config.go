@@ -57,6 +57,9 @@ type Config struct {
 	// OnGate, if set, is told when a relay's cell starts or stops dispatching to a gate. It must not block.
 	OnGate func(addr string, using bool)
 
+	// BeforeTurn is a controller's, for tests.
+	BeforeTurn func(service string)
+
 	// WallClock stamps changes and tokens. Nil means time.Now.
 	WallClock func() time.Time
 	Logger    *slog.Logger

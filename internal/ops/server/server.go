@@ -169,7 +169,7 @@ func (s *Server) Ledger() *ledgerclient.Client { return s.ledgers }
 func (s *Server) openController() error {
 	cfg := controller.Config{
 		Quorum: s.group(admin.ControllerGroup, s.cfg.Controllers), InitialConfig: s.cfg.InitialConfig,
-		WallClock: s.cfg.WallClock, Locate: s.locate,
+		WallClock: s.cfg.WallClock, Locate: s.locate, BeforeTurn: s.cfg.BeforeTurn,
 	}
 	cfg.Logger = cfg.Quorum.Logger
 	if s.ledgers != nil {

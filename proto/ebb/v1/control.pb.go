@@ -1807,7 +1807,9 @@ type RelayRequest struct {
 	// The named services that the relay has clients of. The clients in report, and terms_number, are the default service's.
 	Services []*ServiceRequest `protobuf:"bytes,40,rep,name=services,proto3" json:"services,omitempty"`
 	// The number of the Delegation that the relay has from the leader of terms_epoch.
-	Delegation    uint64 `protobuf:"varint,41,opt,name=delegation,proto3" json:"delegation,omitempty"`
+	Delegation uint64 `protobuf:"varint,41,opt,name=delegation,proto3" json:"delegation,omitempty"`
+	// The relay obeys terms_lives. One of 0.5 does not, so its whole lease ends with the first of its terms.
+	EndsTerms     bool `protobuf:"varint,42,opt,name=ends_terms,json=endsTerms,proto3" json:"ends_terms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1954,6 +1956,13 @@ func (x *RelayRequest) GetDelegation() uint64 {
 	return 0
 }
 
+func (x *RelayRequest) GetEndsTerms() bool {
+	if x != nil {
+		return x.EndsTerms
+	}
+	return false
+}
+
 type ServiceRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -2044,7 +2053,9 @@ type RelayGrant struct {
 	// The terms that the relay lacks, of the services in its request.
 	Services []*ServiceTerms `protobuf:"bytes,40,rep,name=services,proto3" json:"services,omitempty"`
 	// Absent if the relay has it.
-	Delegation    *Delegation `protobuf:"bytes,41,opt,name=delegation,proto3" json:"delegation,omitempty"`
+	Delegation *Delegation `protobuf:"bytes,41,opt,name=delegation,proto3" json:"delegation,omitempty"`
+	// One for the default service, and for each in the request that has terms. A leader of 0.5 sends none.
+	TermsLives    []*TermsLife `protobuf:"bytes,42,rep,name=terms_lives,json=termsLives,proto3" json:"terms_lives,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2170,6 +2181,66 @@ func (x *RelayGrant) GetDelegation() *Delegation {
 	return nil
 }
 
+func (x *RelayGrant) GetTermsLives() []*TermsLife {
+	if x != nil {
+		return x.TermsLives
+	}
+	return nil
+}
+
+// TermsLife is how long a service's clients may hold its terms, counted as the offer's life is.
+type TermsLife struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	LifeNs        int64                  `protobuf:"varint,2,opt,name=life_ns,json=lifeNs,proto3" json:"life_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TermsLife) Reset() {
+	*x = TermsLife{}
+	mi := &file_ebb_v1_control_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TermsLife) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TermsLife) ProtoMessage() {}
+
+func (x *TermsLife) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_control_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TermsLife.ProtoReflect.Descriptor instead.
+func (*TermsLife) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_control_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *TermsLife) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *TermsLife) GetLifeNs() int64 {
+	if x != nil {
+		return x.LifeNs
+	}
+	return 0
+}
+
 type ServiceTerms struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -2184,7 +2255,7 @@ type ServiceTerms struct {
 
 func (x *ServiceTerms) Reset() {
 	*x = ServiceTerms{}
-	mi := &file_ebb_v1_control_proto_msgTypes[22]
+	mi := &file_ebb_v1_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2196,7 +2267,7 @@ func (x *ServiceTerms) String() string {
 func (*ServiceTerms) ProtoMessage() {}
 
 func (x *ServiceTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_control_proto_msgTypes[22]
+	mi := &file_ebb_v1_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2209,7 +2280,7 @@ func (x *ServiceTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceTerms.ProtoReflect.Descriptor instead.
 func (*ServiceTerms) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_control_proto_rawDescGZIP(), []int{22}
+	return file_ebb_v1_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ServiceTerms) GetName() string {
@@ -2266,7 +2337,7 @@ type Delegation struct {
 
 func (x *Delegation) Reset() {
 	*x = Delegation{}
-	mi := &file_ebb_v1_control_proto_msgTypes[23]
+	mi := &file_ebb_v1_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2278,7 +2349,7 @@ func (x *Delegation) String() string {
 func (*Delegation) ProtoMessage() {}
 
 func (x *Delegation) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_control_proto_msgTypes[23]
+	mi := &file_ebb_v1_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2291,7 +2362,7 @@ func (x *Delegation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delegation.ProtoReflect.Descriptor instead.
 func (*Delegation) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_control_proto_rawDescGZIP(), []int{23}
+	return file_ebb_v1_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Delegation) GetNumber() uint64 {
@@ -2375,7 +2446,7 @@ type ServicePools struct {
 
 func (x *ServicePools) Reset() {
 	*x = ServicePools{}
-	mi := &file_ebb_v1_control_proto_msgTypes[24]
+	mi := &file_ebb_v1_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2387,7 +2458,7 @@ func (x *ServicePools) String() string {
 func (*ServicePools) ProtoMessage() {}
 
 func (x *ServicePools) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_control_proto_msgTypes[24]
+	mi := &file_ebb_v1_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2400,7 +2471,7 @@ func (x *ServicePools) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServicePools.ProtoReflect.Descriptor instead.
 func (*ServicePools) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_control_proto_rawDescGZIP(), []int{24}
+	return file_ebb_v1_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ServicePools) GetName() string {
@@ -2430,7 +2501,7 @@ type PoolAllowance struct {
 
 func (x *PoolAllowance) Reset() {
 	*x = PoolAllowance{}
-	mi := &file_ebb_v1_control_proto_msgTypes[25]
+	mi := &file_ebb_v1_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2442,7 +2513,7 @@ func (x *PoolAllowance) String() string {
 func (*PoolAllowance) ProtoMessage() {}
 
 func (x *PoolAllowance) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_control_proto_msgTypes[25]
+	mi := &file_ebb_v1_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2455,7 +2526,7 @@ func (x *PoolAllowance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolAllowance.ProtoReflect.Descriptor instead.
 func (*PoolAllowance) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_control_proto_rawDescGZIP(), []int{25}
+	return file_ebb_v1_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PoolAllowance) GetName() string {
@@ -2505,7 +2576,7 @@ type ZoneAllowance struct {
 
 func (x *ZoneAllowance) Reset() {
 	*x = ZoneAllowance{}
-	mi := &file_ebb_v1_control_proto_msgTypes[26]
+	mi := &file_ebb_v1_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2517,7 +2588,7 @@ func (x *ZoneAllowance) String() string {
 func (*ZoneAllowance) ProtoMessage() {}
 
 func (x *ZoneAllowance) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_control_proto_msgTypes[26]
+	mi := &file_ebb_v1_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2530,7 +2601,7 @@ func (x *ZoneAllowance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ZoneAllowance.ProtoReflect.Descriptor instead.
 func (*ZoneAllowance) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_control_proto_rawDescGZIP(), []int{26}
+	return file_ebb_v1_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ZoneAllowance) GetName() string {
@@ -2568,7 +2639,7 @@ type CellPlan struct {
 
 func (x *CellPlan) Reset() {
 	*x = CellPlan{}
-	mi := &file_ebb_v1_control_proto_msgTypes[27]
+	mi := &file_ebb_v1_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2580,7 +2651,7 @@ func (x *CellPlan) String() string {
 func (*CellPlan) ProtoMessage() {}
 
 func (x *CellPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_control_proto_msgTypes[27]
+	mi := &file_ebb_v1_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2593,7 +2664,7 @@ func (x *CellPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellPlan.ProtoReflect.Descriptor instead.
 func (*CellPlan) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_control_proto_rawDescGZIP(), []int{27}
+	return file_ebb_v1_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CellPlan) GetCapacity() []float32 {
@@ -2634,7 +2705,7 @@ type ZoneDemand struct {
 
 func (x *ZoneDemand) Reset() {
 	*x = ZoneDemand{}
-	mi := &file_ebb_v1_control_proto_msgTypes[28]
+	mi := &file_ebb_v1_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2646,7 +2717,7 @@ func (x *ZoneDemand) String() string {
 func (*ZoneDemand) ProtoMessage() {}
 
 func (x *ZoneDemand) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_control_proto_msgTypes[28]
+	mi := &file_ebb_v1_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2659,7 +2730,7 @@ func (x *ZoneDemand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ZoneDemand.ProtoReflect.Descriptor instead.
 func (*ZoneDemand) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_control_proto_rawDescGZIP(), []int{28}
+	return file_ebb_v1_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ZoneDemand) GetZone() string {
@@ -2869,7 +2940,7 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\fchanges_only\x18( \x01(\bR\vchangesOnly\"4\n" +
 	"\bStanding\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04cuts\x18\x02 \x01(\x04R\x04cuts\"\x9b\x04\n" +
+	"\x04cuts\x18\x02 \x01(\x04R\x04cuts\"\xba\x04\n" +
 	"\fRelayRequest\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\x04R\arequest\x12&\n" +
 	"\x06report\x18\x02 \x01(\v2\x0e.ebb.v1.ReportR\x06report\x12)\n" +
@@ -2890,13 +2961,15 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\bservices\x18( \x03(\v2\x16.ebb.v1.ServiceRequestR\bservices\x12\x1e\n" +
 	"\n" +
 	"delegation\x18) \x01(\x04R\n" +
-	"delegation\"\x90\x01\n" +
+	"delegation\x12\x1d\n" +
+	"\n" +
+	"ends_terms\x18* \x01(\bR\tendsTerms\"\x90\x01\n" +
 	"\x0eServiceRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
 	"\x06report\x18\x02 \x01(\v2\x0e.ebb.v1.ReportR\x06report\x12\x1f\n" +
 	"\vterms_epoch\x18\x03 \x01(\x04R\n" +
 	"termsEpoch\x12!\n" +
-	"\fterms_number\x18\x04 \x01(\x04R\vtermsNumber\"\x93\x04\n" +
+	"\fterms_number\x18\x04 \x01(\x04R\vtermsNumber\"\xc7\x04\n" +
 	"\n" +
 	"RelayGrant\x12(\n" +
 	"\x05offer\x18\x01 \x01(\v2\x12.ebb.v1.LeaseOfferR\x05offer\x12!\n" +
@@ -2916,8 +2989,13 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\bservices\x18( \x03(\v2\x14.ebb.v1.ServiceTermsR\bservices\x122\n" +
 	"\n" +
 	"delegation\x18) \x01(\v2\x12.ebb.v1.DelegationR\n" +
-	"delegationB\b\n" +
-	"\x06_terms\"d\n" +
+	"delegation\x122\n" +
+	"\vterms_lives\x18* \x03(\v2\x11.ebb.v1.TermsLifeR\n" +
+	"termsLivesB\b\n" +
+	"\x06_terms\">\n" +
+	"\tTermsLife\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12\x17\n" +
+	"\alife_ns\x18\x02 \x01(\x03R\x06lifeNs\"d\n" +
 	"\fServiceTerms\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
@@ -2994,7 +3072,7 @@ func file_ebb_v1_control_proto_rawDescGZIP() []byte {
 }
 
 var file_ebb_v1_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ebb_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_ebb_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_ebb_v1_control_proto_goTypes = []any{
 	(PeerFrame)(0),             // 0: ebb.v1.PeerFrame
 	(*PeerHello)(nil),          // 1: ebb.v1.PeerHello
@@ -3019,79 +3097,81 @@ var file_ebb_v1_control_proto_goTypes = []any{
 	(*RelayRequest)(nil),       // 20: ebb.v1.RelayRequest
 	(*ServiceRequest)(nil),     // 21: ebb.v1.ServiceRequest
 	(*RelayGrant)(nil),         // 22: ebb.v1.RelayGrant
-	(*ServiceTerms)(nil),       // 23: ebb.v1.ServiceTerms
-	(*Delegation)(nil),         // 24: ebb.v1.Delegation
-	(*ServicePools)(nil),       // 25: ebb.v1.ServicePools
-	(*PoolAllowance)(nil),      // 26: ebb.v1.PoolAllowance
-	(*ZoneAllowance)(nil),      // 27: ebb.v1.ZoneAllowance
-	(*CellPlan)(nil),           // 28: ebb.v1.CellPlan
-	(*ZoneDemand)(nil),         // 29: ebb.v1.ZoneDemand
-	nil,                        // 30: ebb.v1.GateClaim.HeldEntry
-	nil,                        // 31: ebb.v1.GateClaim.WantsEntry
-	nil,                        // 32: ebb.v1.GateClaim.DrawsEntry
-	nil,                        // 33: ebb.v1.GateClaim.CommonDrawsEntry
-	nil,                        // 34: ebb.v1.GateClaim.DrawnEntry
-	nil,                        // 35: ebb.v1.GateAllowance.SlicesEntry
-	nil,                        // 36: ebb.v1.GateAllowance.BriefEntry
-	nil,                        // 37: ebb.v1.Delegation.CapsEntry
-	(*ClientReport)(nil),       // 38: ebb.v1.ClientReport
-	(*GateReport)(nil),         // 39: ebb.v1.GateReport
-	(*GrantVersion)(nil),       // 40: ebb.v1.GrantVersion
-	(*LedgerEntry)(nil),        // 41: ebb.v1.LedgerEntry
-	(EntryStatus)(0),           // 42: ebb.v1.EntryStatus
-	(*Report)(nil),             // 43: ebb.v1.Report
+	(*TermsLife)(nil),          // 23: ebb.v1.TermsLife
+	(*ServiceTerms)(nil),       // 24: ebb.v1.ServiceTerms
+	(*Delegation)(nil),         // 25: ebb.v1.Delegation
+	(*ServicePools)(nil),       // 26: ebb.v1.ServicePools
+	(*PoolAllowance)(nil),      // 27: ebb.v1.PoolAllowance
+	(*ZoneAllowance)(nil),      // 28: ebb.v1.ZoneAllowance
+	(*CellPlan)(nil),           // 29: ebb.v1.CellPlan
+	(*ZoneDemand)(nil),         // 30: ebb.v1.ZoneDemand
+	nil,                        // 31: ebb.v1.GateClaim.HeldEntry
+	nil,                        // 32: ebb.v1.GateClaim.WantsEntry
+	nil,                        // 33: ebb.v1.GateClaim.DrawsEntry
+	nil,                        // 34: ebb.v1.GateClaim.CommonDrawsEntry
+	nil,                        // 35: ebb.v1.GateClaim.DrawnEntry
+	nil,                        // 36: ebb.v1.GateAllowance.SlicesEntry
+	nil,                        // 37: ebb.v1.GateAllowance.BriefEntry
+	nil,                        // 38: ebb.v1.Delegation.CapsEntry
+	(*ClientReport)(nil),       // 39: ebb.v1.ClientReport
+	(*GateReport)(nil),         // 40: ebb.v1.GateReport
+	(*GrantVersion)(nil),       // 41: ebb.v1.GrantVersion
+	(*LedgerEntry)(nil),        // 42: ebb.v1.LedgerEntry
+	(EntryStatus)(0),           // 43: ebb.v1.EntryStatus
+	(*Report)(nil),             // 44: ebb.v1.Report
 }
 var file_ebb_v1_control_proto_depIdxs = []int32{
 	7,  // 0: ebb.v1.PeerHello.gate:type_name -> ebb.v1.GateRecord
-	38, // 1: ebb.v1.Renewal.client_report:type_name -> ebb.v1.ClientReport
-	39, // 2: ebb.v1.Renewal.gate_report:type_name -> ebb.v1.GateReport
+	39, // 1: ebb.v1.Renewal.client_report:type_name -> ebb.v1.ClientReport
+	40, // 2: ebb.v1.Renewal.gate_report:type_name -> ebb.v1.GateReport
 	5,  // 3: ebb.v1.Renewal.claim:type_name -> ebb.v1.GateClaim
 	3,  // 4: ebb.v1.PeerGrant.offer:type_name -> ebb.v1.LeaseOffer
 	9,  // 5: ebb.v1.PeerGrant.view:type_name -> ebb.v1.GateView
 	6,  // 6: ebb.v1.PeerGrant.allowance:type_name -> ebb.v1.GateAllowance
-	30, // 7: ebb.v1.GateClaim.held:type_name -> ebb.v1.GateClaim.HeldEntry
-	31, // 8: ebb.v1.GateClaim.wants:type_name -> ebb.v1.GateClaim.WantsEntry
-	32, // 9: ebb.v1.GateClaim.draws:type_name -> ebb.v1.GateClaim.DrawsEntry
-	33, // 10: ebb.v1.GateClaim.common_draws:type_name -> ebb.v1.GateClaim.CommonDrawsEntry
-	34, // 11: ebb.v1.GateClaim.drawn:type_name -> ebb.v1.GateClaim.DrawnEntry
-	35, // 12: ebb.v1.GateAllowance.slices:type_name -> ebb.v1.GateAllowance.SlicesEntry
-	40, // 13: ebb.v1.GateAllowance.horizon:type_name -> ebb.v1.GrantVersion
-	36, // 14: ebb.v1.GateAllowance.brief:type_name -> ebb.v1.GateAllowance.BriefEntry
+	31, // 7: ebb.v1.GateClaim.held:type_name -> ebb.v1.GateClaim.HeldEntry
+	32, // 8: ebb.v1.GateClaim.wants:type_name -> ebb.v1.GateClaim.WantsEntry
+	33, // 9: ebb.v1.GateClaim.draws:type_name -> ebb.v1.GateClaim.DrawsEntry
+	34, // 10: ebb.v1.GateClaim.common_draws:type_name -> ebb.v1.GateClaim.CommonDrawsEntry
+	35, // 11: ebb.v1.GateClaim.drawn:type_name -> ebb.v1.GateClaim.DrawnEntry
+	36, // 12: ebb.v1.GateAllowance.slices:type_name -> ebb.v1.GateAllowance.SlicesEntry
+	41, // 13: ebb.v1.GateAllowance.horizon:type_name -> ebb.v1.GrantVersion
+	37, // 14: ebb.v1.GateAllowance.brief:type_name -> ebb.v1.GateAllowance.BriefEntry
 	7,  // 15: ebb.v1.GateNews.gates:type_name -> ebb.v1.GateRecord
 	10, // 16: ebb.v1.GateView.groups:type_name -> ebb.v1.GateGroup
 	12, // 17: ebb.v1.GateView.pools:type_name -> ebb.v1.PoolCores
 	11, // 18: ebb.v1.GateGroup.gates:type_name -> ebb.v1.GateAddress
-	41, // 19: ebb.v1.RecordBatch.entries:type_name -> ebb.v1.LedgerEntry
-	42, // 20: ebb.v1.RecordResults.statuses:type_name -> ebb.v1.EntryStatus
+	42, // 19: ebb.v1.RecordBatch.entries:type_name -> ebb.v1.LedgerEntry
+	43, // 20: ebb.v1.RecordResults.statuses:type_name -> ebb.v1.EntryStatus
 	20, // 21: ebb.v1.FromRelay.request:type_name -> ebb.v1.RelayRequest
 	19, // 22: ebb.v1.FromController.standing:type_name -> ebb.v1.Standing
 	22, // 23: ebb.v1.FromController.grant:type_name -> ebb.v1.RelayGrant
-	43, // 24: ebb.v1.RelayRequest.report:type_name -> ebb.v1.Report
+	44, // 24: ebb.v1.RelayRequest.report:type_name -> ebb.v1.Report
 	5,  // 25: ebb.v1.RelayRequest.claims:type_name -> ebb.v1.GateClaim
 	5,  // 26: ebb.v1.RelayRequest.own_claim:type_name -> ebb.v1.GateClaim
-	29, // 27: ebb.v1.RelayRequest.zones:type_name -> ebb.v1.ZoneDemand
+	30, // 27: ebb.v1.RelayRequest.zones:type_name -> ebb.v1.ZoneDemand
 	21, // 28: ebb.v1.RelayRequest.services:type_name -> ebb.v1.ServiceRequest
-	43, // 29: ebb.v1.ServiceRequest.report:type_name -> ebb.v1.Report
+	44, // 29: ebb.v1.ServiceRequest.report:type_name -> ebb.v1.Report
 	3,  // 30: ebb.v1.RelayGrant.offer:type_name -> ebb.v1.LeaseOffer
 	6,  // 31: ebb.v1.RelayGrant.allowances:type_name -> ebb.v1.GateAllowance
-	28, // 32: ebb.v1.RelayGrant.cell_plan:type_name -> ebb.v1.CellPlan
+	29, // 32: ebb.v1.RelayGrant.cell_plan:type_name -> ebb.v1.CellPlan
 	6,  // 33: ebb.v1.RelayGrant.own_allowance:type_name -> ebb.v1.GateAllowance
-	28, // 34: ebb.v1.RelayGrant.zone_plans:type_name -> ebb.v1.CellPlan
-	23, // 35: ebb.v1.RelayGrant.services:type_name -> ebb.v1.ServiceTerms
-	24, // 36: ebb.v1.RelayGrant.delegation:type_name -> ebb.v1.Delegation
-	26, // 37: ebb.v1.Delegation.pools:type_name -> ebb.v1.PoolAllowance
-	27, // 38: ebb.v1.Delegation.zones:type_name -> ebb.v1.ZoneAllowance
-	25, // 39: ebb.v1.Delegation.services:type_name -> ebb.v1.ServicePools
-	37, // 40: ebb.v1.Delegation.caps:type_name -> ebb.v1.Delegation.CapsEntry
-	17, // 41: ebb.v1.Control.Attach:input_type -> ebb.v1.FromRelay
-	15, // 42: ebb.v1.Control.SigningKey:input_type -> ebb.v1.SigningKeyRequest
-	18, // 43: ebb.v1.Control.Attach:output_type -> ebb.v1.FromController
-	16, // 44: ebb.v1.Control.SigningKey:output_type -> ebb.v1.SigningKeyResponse
-	43, // [43:45] is the sub-list for method output_type
-	41, // [41:43] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	29, // 34: ebb.v1.RelayGrant.zone_plans:type_name -> ebb.v1.CellPlan
+	24, // 35: ebb.v1.RelayGrant.services:type_name -> ebb.v1.ServiceTerms
+	25, // 36: ebb.v1.RelayGrant.delegation:type_name -> ebb.v1.Delegation
+	23, // 37: ebb.v1.RelayGrant.terms_lives:type_name -> ebb.v1.TermsLife
+	27, // 38: ebb.v1.Delegation.pools:type_name -> ebb.v1.PoolAllowance
+	28, // 39: ebb.v1.Delegation.zones:type_name -> ebb.v1.ZoneAllowance
+	26, // 40: ebb.v1.Delegation.services:type_name -> ebb.v1.ServicePools
+	38, // 41: ebb.v1.Delegation.caps:type_name -> ebb.v1.Delegation.CapsEntry
+	17, // 42: ebb.v1.Control.Attach:input_type -> ebb.v1.FromRelay
+	15, // 43: ebb.v1.Control.SigningKey:input_type -> ebb.v1.SigningKeyRequest
+	18, // 44: ebb.v1.Control.Attach:output_type -> ebb.v1.FromController
+	16, // 45: ebb.v1.Control.SigningKey:output_type -> ebb.v1.SigningKeyResponse
+	44, // [44:46] is the sub-list for method output_type
+	42, // [42:44] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_control_proto_init() }
@@ -3110,7 +3190,7 @@ func file_ebb_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ebb_v1_control_proto_rawDesc), len(file_ebb_v1_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   37,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

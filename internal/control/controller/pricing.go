@@ -1,0 +1,94 @@
+package controller
+
+import (
+	"context"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/base/wait"
+	"github.com/lanternfeed/ebb/internal/control/leader"
+	"github.com/lanternfeed/ebb/internal/control/services"
+)
+
+const (
+	// A turn that has gone on for overtime gives up its place, so that one which hangs holds up no other.
+	overtime = 500 * time.Millisecond
+	// Curves for advice rest for drawRest times as long as they took, up to longestDrawRest, so they get about a tenth of a core.
+	drawRest, longestDrawRest = 9, 5 * time.Second
+
+	pause = 2 * time.Millisecond
+	// settlePauses bounds the wait of an answer that would be better for coming after the services' next turns.
+	settlePauses = 150
+)
+
+// pricer runs the services' turns. Only so many run at once as there are cores, since Go would otherwise
+// queue every renewal and Raft message behind all of them.
+type pricer struct {
+	*leader.Leader
+	working atomic.Int32
+	cut     wait.Signal
+	// before is called at the start of each turn, by tests that slow one down.
+	before func(service string)
+}
+
+// price runs the policy until ctx ends. It does not wait for turns that are under way then.
+func (c *Controller) price(ctx context.Context, t *term) {
+	p := &pricer{Leader: t.Leader, cut: wait.NewSignal(), before: c.cfg.BeforeTurn}
+	tick := time.NewTicker(leader.ThinkEvery)
+	defer tick.Stop()
+	for ctx.Err() == nil {
+		t.Plan(mono.Now())
+		c.decide(func(mono.Time, *term) {}) // It announces any cut.
+		for int(p.working.Load()) < runtime.GOMAXPROCS(0) {
+			turn := t.NextTurn()
+			if turn == nil {
+				break
+			}
+			p.working.Add(1)
+			go p.work(ctx, turn)
+		}
+		select {
+		case <-tick.C:
+		case <-p.cut:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// work takes turns until none is due, or one goes into overtime.
+func (p *pricer) work(ctx context.Context, turn *services.Turn) {
+	for ; turn != nil; turn = p.NextTurn() {
+		late := time.AfterFunc(overtime, func() { p.working.Add(-1) })
+		if p.before != nil {
+			p.before(turn.Service())
+		}
+		if turn.Run(mono.Now) {
+			p.cut.Raise()
+		}
+		if !late.Stop() {
+			return
+		}
+		if runtime.Gosched(); ctx.Err() != nil {
+			break
+		}
+	}
+	p.working.Add(-1)
+}
+
+// advise draws demand curves until ctx ends.
+func advise(ctx context.Context, t *term) {
+	for took := time.Duration(0); wait.Sleep(ctx, min(max(services.DrawEvery+leader.ThinkEvery-took, drawRest*took), longestDrawRest)); {
+		began := mono.Now()
+		t.DrawCurves()
+		took = mono.Now().Sub(began)
+	}
+}
+
+// settle waits a moment for the terms to allow for all that the leader has been told.
+func settle(l *leader.Leader) {
+	for i := 0; i < settlePauses && !l.Settled(); i++ {
+		time.Sleep(pause)
+	}
+}

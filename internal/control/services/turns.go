@@ -1,0 +1,151 @@
+package services
+
+import (
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/control/market"
+	"github.com/lanternfeed/ebb/internal/control/policy"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+const (
+	// A service rests between turns for restPerService times the number of services, up to longestTurnRest.
+	// Reports cost less in batches, and a lone service loses nothing.
+	restPerService, longestTurnRest = 500 * time.Microsecond, 100 * time.Millisecond
+	// maxUnheard is how many reports may wait for one service: two seconds' worth from the most relays. Further ones are lost.
+	maxUnheard = 2048
+	// A service's cost is that of its dearest recent turn. It fades by costFade with each turn, and counts up to mostCost.
+	costFade, leastCost, mostCost = 0.9, time.Millisecond, time.Second
+)
+
+// A Turn is one service's chance to take in its reports and do what is due, such as pricing.
+// Until Run ends, nothing else touches that service's policy, and nothing waits for it.
+type Turn struct {
+	all      *All
+	service  *service
+	at       mono.Time
+	settings Settings
+	heard    []heard
+	several  bool
+}
+
+// heard is one relay's word on one service.
+type heard struct {
+	report *pb.Report // may be nil
+	// inForce says that the relay holds a lease under the predecessor's terms with that serial.
+	inForce bool
+	serial  uint64
+}
+
+// Change is what one turn has come to.
+type Change struct {
+	Service string
+	// Terms is nil if the last ones stand.
+	Terms *pb.Terms
+	// Cut says that they should reach clients without waiting for their renewals.
+	Cut bool
+	// The terms allow for all that was told before At, and for Settings.
+	At       mono.Time
+	Settings Settings
+	// Encoded is the terms as they are sent, without the UnsentShards that a grant has no room for.
+	Encoded      []byte
+	UnsentShards int
+}
+
+// Next starts the turn of the service that has waited longest for its cost, or returns nil if none is due.
+// So when cores are short, it is the dearest services whose terms grow old. A service has at most one turn for each Share.
+func (a *All) Next() *Turn {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	var next *service
+	var most float64
+	for _, s := range a.list {
+		if !a.isDue(s) {
+			continue
+		}
+		if s.busy {
+			s.passedOver = !s.inTurn
+		} else if claim := float64(a.now.Sub(s.turnAt)) / float64(max(s.cost, leastCost)); next == nil || claim > most {
+			next, most = s, claim
+		}
+	}
+	if next == nil || a.halted {
+		return nil
+	}
+	return a.begin(next)
+}
+
+func (a *All) isDue(s *service) bool {
+	rest := min(time.Duration(len(a.list))*restPerService, longestTurnRest)
+	return s.round != a.round && (s.hurried || len(a.list) == 1 || a.now.Sub(s.turnAt) >= rest)
+}
+
+func (a *All) begin(s *service) *Turn {
+	t := &Turn{all: a, service: s, at: a.now, settings: a.settings, heard: s.unheard, several: len(a.list) > 1}
+	s.busy, s.inTurn, s.passedOver, s.turnAt, s.round = true, true, false, a.now, a.round
+	s.unheard, s.hurried, s.hurrying = nil, false, s.hurried
+	return t
+}
+
+// Service is the name of the one whose turn it is.
+func (t *Turn) Service() string { return t.service.name }
+
+// Run takes the turn, and reports whether its terms are a cut. clock, which may be nil, tells what the turn has cost.
+func (t *Turn) Run(clock func() mono.Time) (cut bool) {
+	if clock == nil {
+		clock = func() mono.Time { return t.at }
+	}
+	a, s, began := t.all, t.service, clock()
+	for _, h := range t.heard {
+		if h.report != nil {
+			s.Report(t.at, h.report)
+		}
+		if h.inForce {
+			s.InForce(t.at, h.serial)
+		}
+	}
+	out, change := s.Advance(t.at), Change{Service: s.name, At: t.at, Settings: t.settings}
+	if out.Terms != s.out.Terms {
+		if change.Terms, change.Cut = out.Terms, out.Cut; t.several {
+			change.Terms = market.Normalized(out.Terms)
+		}
+		change.Encoded, change.UnsentShards = encode(change.Terms)
+	}
+	took := clock().Sub(began)
+
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	s.cost = min(max(took, time.Duration(costFade*float64(s.cost))), mostCost)
+	if s.inTurn, s.hurrying = false, false; a.byName[s.name] == s {
+		a.take(s, out, change)
+	}
+	s.release()
+	return change.Cut
+}
+
+// take keeps what a turn has come to for the next Collect.
+func (a *All) take(s *service, out policy.Output, change Change) {
+	a.changes, s.out = append(a.changes, change), out
+	if out.Save != nil {
+		s.saved, s.belongings, a.unsaved = out.Save, policy.BelongingsIn(out.Save), true
+	}
+	if out.Restrained {
+		s.belongings, a.restrained = s.Belongings(), true
+	}
+	if out.Step != nil {
+		s.steps = append(s.steps[max(len(s.steps)+1-waitingSteps, 0):], *out.Step)
+	}
+}
+
+// Settled reports whether every service's terms allow for the operators' decisions, and for what relays have said of a predecessor's.
+func (a *All) Settled() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, s := range a.list {
+		if s.hurried || s.hurrying {
+			return false
+		}
+	}
+	return len(a.changes) == 0
+}
