@@ -1,4 +1,4 @@
-// Package wait holds the two ways in which Ebb's loops wait.
+// Package wait holds the ways in which Ebb's loops wait.
 package wait
 
 import (
