@@ -108,7 +108,7 @@ func (f *folder) openStore(failed func(error)) (err error) {
 }
 
 func (c *Config) storeConfig(failed func(error)) store.Config {
-	return store.Config{FS: c.FS, Dir: c.path(stateDir), Tune: c.Tune, Load: c.StateMachine.Load, Failed: failed, Logger: c.Logger}
+	return store.Config{FS: store.LinksOptional(c.FS), Dir: c.path(stateDir), Tune: c.Tune, Load: c.StateMachine.Load, Failed: failed, Logger: c.Logger}
 }
 
 func (c *Config) path(name string) string { return c.FS.PathJoin(c.Dir, name) }
