@@ -45,7 +45,7 @@ type Node struct {
 	silentLenders atomic.Int64
 	// splicing keeps the node from lending, which would flush its database past the copy that it is fetching.
 	splicing atomic.Bool
-	opening  sync.Mutex // held while the folder is being opened
+	opening  wait.Turn  // held while the folder is being opened
 	lending  sync.Mutex // held while lentDir is in use
 
 	// These belong to the goroutine that runs the sessions.

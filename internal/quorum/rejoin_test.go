@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/bubble"
 	"github.com/lanternfeed/ebb/internal/base/slowtest"
 )
 
@@ -16,8 +17,7 @@ func TestASecondNodeDiesWhileOneRejoins(t *testing.T) {
 	slowtest.Sweep(t)
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*rejoinSeeds; seed++ {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			t.Parallel()
+		bubble.Run(t, fmt.Sprint("seed ", seed), func(t *testing.T) {
 			c, rng := startCluster(t, 3+seed%2*2, smallLog), rand.New(rand.NewPCG(uint64(seed), 1))
 			stop := c.load()
 			defer stop()

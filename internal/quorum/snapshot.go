@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"sync"
 	"sync/atomic"
 
 	"go.etcd.io/raft/v3"
@@ -14,6 +13,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/lanternfeed/ebb/internal/base/wait"
 	"github.com/lanternfeed/ebb/internal/quorum/store"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -74,7 +74,7 @@ func (r *replica) orderCopy(ctx context.Context, addr string, l letter) error {
 // intake admits one incoming snapshot at a time. A newer one ends the transfer of
 // an older, whose sender may be frozen.
 type intake struct {
-	turn   sync.Mutex
+	turn   wait.Turn
 	cancel atomic.Pointer[context.CancelFunc]
 }
 

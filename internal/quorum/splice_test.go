@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/lanternfeed/ebb/internal/base/bubble"
 	"github.com/lanternfeed/ebb/internal/base/knownbug"
 	"github.com/lanternfeed/ebb/internal/base/slowtest"
 )
@@ -50,23 +51,25 @@ func lastTwoCopiesAfter(t *testing.T, log *lines, between func(*cluster), offset
 
 func TestTwoDamagedDatabasesMendEachOther(t *testing.T) {
 	slowtest.Sweep(t)
-	t.Parallel()
-	c := lastTwoCopies(t, new(lines), 4<<10, 22<<10)
-	start(c.hosts...)
-	c.eventually("all are sound", c.reportedWhole)
-	c.verify()
+	bubble.Test(t, func(t *testing.T) {
+		c := lastTwoCopies(t, new(lines), 4<<10, 22<<10)
+		start(c.hosts...)
+		c.eventually("all are sound", c.reportedWhole)
+		c.verify()
+	})
 }
 
 func TestDatabasesThatAreDamagedInTheSamePlaceMakeNoSoundOne(t *testing.T) {
 	slowtest.Sweep(t)
-	t.Parallel()
-	var log lines
-	c := lastTwoCopies(t, &log, 13<<10, 13<<10)
-	start(c.hosts...)
-	c.eventually("a splice is given up", func() bool { return log.has("both databases are damaged at") })
-	if log.has("replaced the damaged") || slices.ContainsFunc(c.hosts[:2], func(h *host) bool { return h.node().damage.Load() == nil && h.state() == "follower" }) {
-		t.Errorf("a database passes for sound:\n%v", c)
-	}
+	bubble.Test(t, func(t *testing.T) {
+		var log lines
+		c := lastTwoCopies(t, &log, 13<<10, 13<<10)
+		start(c.hosts...)
+		c.eventually("a splice is given up", func() bool { return log.has("both databases are damaged at") })
+		if log.has("replaced the damaged") || slices.ContainsFunc(c.hosts[:2], func(h *host) bool { return h.node().damage.Load() == nil && h.state() == "follower" }) {
+			t.Errorf("a database passes for sound:\n%v", c)
+		}
+	})
 }
 
 // thoroughList reads all of its database to load.
@@ -82,12 +85,13 @@ func (l *thoroughList) Load(db pebble.Reader) error {
 
 func TestDatabasesThatDoNotLoadMendEachOther(t *testing.T) {
 	slowtest.Sweep(t)
-	t.Parallel()
-	c := lastTwoCopies(t, new(lines), 4<<10, 22<<10)
-	c.adjust = func(cfg *Config) { cfg.StateMachine, cfg.tick = new(thoroughList), time.Millisecond }
-	start(c.hosts...)
-	c.eventually("all are sound", c.reportedWhole)
-	c.verify()
+	bubble.Test(t, func(t *testing.T) {
+		c := lastTwoCopies(t, new(lines), 4<<10, 22<<10)
+		c.adjust = func(cfg *Config) { cfg.StateMachine, cfg.tick = new(thoroughList), time.Millisecond }
+		start(c.hosts...)
+		c.eventually("all are sound", c.reportedWhole)
+		c.verify()
+	})
 }
 
 // countingList gets each of its values to load.
@@ -111,41 +115,44 @@ func twoCopiesApart(t *testing.T, log *lines) *cluster {
 
 func TestADatabaseThatDoesNotLoadIsBroughtToAnothersPosition(t *testing.T) {
 	slowtest.Sweep(t)
-	t.Parallel()
-	c := twoCopiesApart(t, new(lines))
-	c.adjust = func(cfg *Config) {
-		cfg.StateMachine, cfg.tick = new(countingList), time.Millisecond
-		cfg.WrittenOnce = func(key []byte) bool { return key[0] == 'l' }
-	}
-	start(c.hosts...)
-	c.eventually("all are sound", c.reportedWhole)
-	c.verify()
+	bubble.Test(t, func(t *testing.T) {
+		c := twoCopiesApart(t, new(lines))
+		c.adjust = func(cfg *Config) {
+			cfg.StateMachine, cfg.tick = new(countingList), time.Millisecond
+			cfg.WrittenOnce = func(key []byte) bool { return key[0] == 'l' }
+		}
+		start(c.hosts...)
+		c.eventually("all are sound", c.reportedWhole)
+		c.verify()
+	})
 }
 
 func TestAnOlderDatabaseThatDoesNotLoadMendsWhatHasNotChanged(t *testing.T) {
 	slowtest.Sweep(t)
-	t.Parallel()
-	c := twoCopiesApart(t, new(lines))
-	c.adjust = func(cfg *Config) {
-		cfg.StateMachine, cfg.tick = new(countingList), time.Millisecond
-		cfg.Unchanged = func(db pebble.Reader, _ func(func([]byte)) error) ([]pebble.KeyRange, error) {
-			var older list
-			err := older.Load(db)
-			return []pebble.KeyRange{{Start: []byte("l"), End: binary.BigEndian.AppendUint64([]byte("l"), older.length+1)}}, err
+	bubble.Test(t, func(t *testing.T) {
+		c := twoCopiesApart(t, new(lines))
+		c.adjust = func(cfg *Config) {
+			cfg.StateMachine, cfg.tick = new(countingList), time.Millisecond
+			cfg.Unchanged = func(db pebble.Reader, _ func(func([]byte)) error) ([]pebble.KeyRange, error) {
+				var older list
+				err := older.Load(db)
+				return []pebble.KeyRange{{Start: []byte("l"), End: binary.BigEndian.AppendUint64([]byte("l"), older.length+1)}}, err
+			}
 		}
-	}
-	start(c.hosts...)
-	c.eventually("all are sound", c.reportedWhole)
-	c.verify()
+		start(c.hosts...)
+		c.eventually("all are sound", c.reportedWhole)
+		c.verify()
+	})
 }
 
 // This test is expected to fail. It shows a limit that docs/replication.md states.
 func TestDatabasesApartMendKeysThatMayChange(t *testing.T) {
-	t.Parallel()
-	c := twoCopiesApart(t, new(lines))
-	c.adjust = func(cfg *Config) { cfg.StateMachine = new(countingList) }
-	start(c.hosts...)
-	n := c.hosts[0].node()
-	c.eventually("it hears the other", func() bool { return n.peers.heard()[c.hosts[1].addr].GetCluster() != 0 })
-	knownbug.Shows(t, !n.mend(true), "the newer database cannot say what the older held")
+	bubble.Test(t, func(t *testing.T) {
+		c := twoCopiesApart(t, new(lines))
+		c.adjust = func(cfg *Config) { cfg.StateMachine = new(countingList) }
+		start(c.hosts...)
+		n := c.hosts[0].node()
+		c.eventually("it hears the other", func() bool { return n.peers.heard()[c.hosts[1].addr].GetCluster() != 0 })
+		knownbug.Shows(t, !n.mend(true), "the newer database cannot say what the older held")
+	})
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lanternfeed/ebb/internal/base/bubble"
 	"github.com/lanternfeed/ebb/internal/ops/server"
 )
 
@@ -34,34 +35,36 @@ func startThree(t *testing.T, cfg server.Config) (nodes []*node) {
 }
 
 func TestTheBootstrapFlagIsRefusedBesideAnIDAPeerOrAGroupsFolder(t *testing.T) {
-	t.Parallel()
-	member := startThree(t, server.Config{Ledger: true})[0]
-	must(0, member.Close())(t)
-	for want, change := range map[string]func(*server.Config){
-		"cannot go with --cluster": func(c *server.Config) { c.FS, c.Ledgers, c.Transport.Cluster = vfs.NewMem(), nil, member.ID().String() },
-		"is for a single node":     func(c *server.Config) { c.FS = vfs.NewMem() },
-		"belongs to a group of 3":  func(c *server.Config) { c.Ledgers = nil },
-	} {
-		cfg := member.cfg
-		cfg.Bootstrap = true
-		change(&cfg)
-		if _, err := server.Start(cfg); err == nil || !strings.Contains(err.Error(), want) {
-			t.Fatalf("got %v, want an error with %q", err, want)
+	bubble.Test(t, func(t *testing.T) {
+		member := startThree(t, server.Config{Ledger: true})[0]
+		must(0, member.Close())(t)
+		for want, change := range map[string]func(*server.Config){
+			"cannot go with --cluster": func(c *server.Config) { c.FS, c.Ledgers, c.Transport.Cluster = vfs.NewMem(), nil, member.ID().String() },
+			"is for a single node":     func(c *server.Config) { c.FS = vfs.NewMem() },
+			"belongs to a group of 3":  func(c *server.Config) { c.Ledgers = nil },
+		} {
+			cfg := member.cfg
+			cfg.Bootstrap = true
+			change(&cfg)
+			if _, err := server.Start(cfg); err == nil || !strings.Contains(err.Error(), want) {
+				t.Fatalf("got %v, want an error with %q", err, want)
+			}
 		}
-	}
+	})
 }
 
 func TestBootstrapFoundsNoSecondGroupOnAWipedMemberWhoseListNamesNobodyElse(t *testing.T) {
-	t.Parallel()
-	nodes := startThree(t, server.Config{Controller: true, Ledger: true})
-	wiped, all := nodes[0], nodes[0].cfg.Ledgers
-	must(0, wiped.Close())(t)
-	wiped.cfg.FS, wiped.cfg.Controllers, wiped.cfg.Ledgers = vfs.NewMem(), nil, nil
-	wiped.restart(t)
-	must(0, server.Bootstrap(within(t), plain, all, all))(t)
-	for group, member := range wiped.Stats().Members {
-		if member.State != "empty" || wiped.ID().Known() {
-			t.Errorf("its %s is %+v, in the cluster %v", group, member, wiped.ID())
+	bubble.Test(t, func(t *testing.T) {
+		nodes := startThree(t, server.Config{Controller: true, Ledger: true})
+		wiped, all := nodes[0], nodes[0].cfg.Ledgers
+		must(0, wiped.Close())(t)
+		wiped.cfg.FS, wiped.cfg.Controllers, wiped.cfg.Ledgers = vfs.NewMem(), nil, nil
+		wiped.restart(t)
+		must(0, server.Bootstrap(within(t), plain, all, all))(t)
+		for group, member := range wiped.Stats().Members {
+			if member.State != "empty" || wiped.ID().Known() {
+				t.Errorf("its %s is %+v, in the cluster %v", group, member, wiped.ID())
+			}
 		}
-	}
+	})
 }

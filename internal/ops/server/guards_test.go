@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternfeed/ebb/internal/base/bubble"
 	"github.com/lanternfeed/ebb/internal/control/renew"
 	"github.com/lanternfeed/ebb/internal/ops/server"
 	"github.com/lanternfeed/ebb/internal/ops/trialca/catest"
@@ -45,47 +46,50 @@ func reply(t *testing.T, with transport.Config, addr string, frames ...[]byte) (
 var someGate = &ebbv1.GateRecord{Id: 1, Addr: "host:1", Pool: "ranker", Cores: 1}
 
 func TestRelayRefusesBadFramesByName(t *testing.T) {
-	t.Parallel()
-	s := pilot(t, plain)
-	client, gate := frame(t, peerwire.Hello, &ebbv1.PeerHello{Protocol: peerwire.Protocol}), frame(t, peerwire.Hello, renew.GateHello(someGate, false))
-	one := []*ebbv1.LedgerEntry{{Token: "x"}}
-	for want, frames := range map[string][][]byte{
-		"must be a hello":     {frame(t, peerwire.Renewal, &ebbv1.Renewal{})},
-		"too large":           {client, {0xff, 0xff, 0xff, 0x7f, peerwire.Renewal}},
-		"renewal:":            {client, {1, 0, 0, 0, peerwire.Renewal, 0xff}},
-		"cell must be":        {frame(t, peerwire.Hello, &ebbv1.PeerHello{Protocol: peerwire.Protocol, Cell: strings.Repeat("x", 200)})},
-		"has no id":           {frame(t, peerwire.Hello, renew.GateHello(&ebbv1.GateRecord{}, false))},
-		"too old":             {frame(t, peerwire.Hello, &ebbv1.PeerHello{Gate: someGate})},
-		"upgrade it":          {frame(t, peerwire.Hello, &ebbv1.PeerHello{})},
-		"needs a claim":       {gate, frame(t, peerwire.Renewal, &ebbv1.Renewal{Request: 1})},
-		"may not send record": {gate, frame(t, peerwire.Records, &ebbv1.RecordBatch{Entries: one})},
-		"an id for each":      {client, frame(t, peerwire.Records, &ebbv1.RecordBatch{Entries: one, Ids: []uint64{1, 2}})},
-	} {
-		if kind, body := reply(t, plain, s.RelayAddr(), frames...); kind != peerwire.Refusal || !strings.Contains(body, want) {
-			t.Errorf("got frame %d %q, want a refusal with %q", kind, body, want)
+	bubble.Test(t, func(t *testing.T) {
+		s := pilot(t, plain)
+		client, gate := frame(t, peerwire.Hello, &ebbv1.PeerHello{Protocol: peerwire.Protocol}), frame(t, peerwire.Hello, renew.GateHello(someGate, false))
+		one := []*ebbv1.LedgerEntry{{Token: "x"}}
+		for want, frames := range map[string][][]byte{
+			"must be a hello":     {frame(t, peerwire.Renewal, &ebbv1.Renewal{})},
+			"too large":           {client, {0xff, 0xff, 0xff, 0x7f, peerwire.Renewal}},
+			"renewal:":            {client, {1, 0, 0, 0, peerwire.Renewal, 0xff}},
+			"cell must be":        {frame(t, peerwire.Hello, &ebbv1.PeerHello{Protocol: peerwire.Protocol, Cell: strings.Repeat("x", 200)})},
+			"has no id":           {frame(t, peerwire.Hello, renew.GateHello(&ebbv1.GateRecord{}, false))},
+			"too old":             {frame(t, peerwire.Hello, &ebbv1.PeerHello{Gate: someGate})},
+			"upgrade it":          {frame(t, peerwire.Hello, &ebbv1.PeerHello{})},
+			"needs a claim":       {gate, frame(t, peerwire.Renewal, &ebbv1.Renewal{Request: 1})},
+			"may not send record": {gate, frame(t, peerwire.Records, &ebbv1.RecordBatch{Entries: one})},
+			"an id for each":      {client, frame(t, peerwire.Records, &ebbv1.RecordBatch{Entries: one, Ids: []uint64{1, 2}})},
+		} {
+			if kind, body := reply(t, plain, s.RelayAddr(), frames...); kind != peerwire.Refusal || !strings.Contains(body, want) {
+				t.Errorf("got frame %d %q, want a refusal with %q", kind, body, want)
+			}
 		}
-	}
-	fromTheFuture := frame(t, 200, &ebbv1.Renewal{})
-	if kind, body := reply(t, plain, s.RelayAddr(), client, fromTheFuture, frame(t, peerwire.Renewal, &ebbv1.Renewal{Request: 1})); kind != peerwire.Grant {
-		t.Errorf("after an unknown frame: %d %q", kind, body)
-	}
+		fromTheFuture := frame(t, 200, &ebbv1.Renewal{})
+		if kind, body := reply(t, plain, s.RelayAddr(), client, fromTheFuture, frame(t, peerwire.Renewal, &ebbv1.Renewal{Request: 1})); kind != peerwire.Grant {
+			t.Errorf("after an unknown frame: %d %q", kind, body)
+		}
+	})
 }
 
 func TestFullRelaySendsPeersOn(t *testing.T) {
-	t.Parallel()
-	s := pilot(t, plain)
-	full := start(t, server.Config{Relay: true, Controllers: []string{s.Addr()}, MaxPeers: 1})
-	hello := frame(t, peerwire.Hello, &ebbv1.PeerHello{Protocol: peerwire.Protocol})
-	reply(t, plain, full.RelayAddr(), hello, frame(t, peerwire.Renewal, &ebbv1.Renewal{Request: 1}))
-	if _, body := reply(t, plain, full.RelayAddr(), hello); !strings.Contains(body, "limit of 1 peers") {
-		t.Errorf("the second peer got %q", body)
-	}
-	for range 4 {
-		c := startClient(t, plain, full.RelayAddr(), s.RelayAddr())
-		await(t, "a client has a lease", func() bool { return c.Stats().Renewed != 0 })
-	}
+	bubble.Test(t, func(t *testing.T) {
+		s := pilot(t, plain)
+		full := start(t, server.Config{Relay: true, Controllers: []string{s.Addr()}, MaxPeers: 1})
+		hello := frame(t, peerwire.Hello, &ebbv1.PeerHello{Protocol: peerwire.Protocol})
+		reply(t, plain, full.RelayAddr(), hello, frame(t, peerwire.Renewal, &ebbv1.Renewal{Request: 1}))
+		if _, body := reply(t, plain, full.RelayAddr(), hello); !strings.Contains(body, "limit of 1 peers") {
+			t.Errorf("the second peer got %q", body)
+		}
+		for range 4 {
+			c := startClient(t, plain, full.RelayAddr(), s.RelayAddr())
+			await(t, "a client has a lease", func() bool { return c.Stats().Renewed != 0 })
+		}
+	})
 }
 
+// This runs on real sockets: two goroutines share a TLS handshake, and the wait for its mutex would stop virtual time.
 func TestRoles(t *testing.T) {
 	t.Parallel()
 	ctx, as := within(t), catest.New(t)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb"
+	"github.com/lanternfeed/ebb/internal/base/bubble"
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/client/choose"
@@ -94,12 +95,13 @@ func (c busyClient) reason() choose.Reason {
 
 // The limits are those in docs/configuration.md.
 func TestAClusterWorksWithAllOfItsLimitsAtOnce(t *testing.T) {
-	slowtest.Alone(t)
+	slowtest.Sweep(t)
+	t.Parallel()
 	for name, f := range map[string]fullConfig{
 		"the most services": {config.MaxServices, config.MaxListed / config.MaxServices, 4},
 		"the longest names": {8, choose.MaxPlans, meter.MaxName},
 	} {
-		t.Run(name, func(t *testing.T) {
+		bubble.Run(t, name, func(t *testing.T) {
 			n := start(t, server.Config{Controller: true, Relay: true, Ledger: true, Bootstrap: true, InitialConfig: f.text()})
 			var clients []busyClient
 			for i := range f.services {

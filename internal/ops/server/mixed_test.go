@@ -14,6 +14,7 @@ import (
 
 	"github.com/lanternfeed/ebb"
 	"github.com/lanternfeed/ebb/gate"
+	"github.com/lanternfeed/ebb/internal/base/bubble"
 	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/client/script"
 	"github.com/lanternfeed/ebb/internal/ops/admin"
@@ -151,71 +152,72 @@ func (f *mixedFleet) awaitServed(plan, zone string) {
 // Every check is an upper bound on work, so a machine that is short of CPU only takes longer.
 func TestLimitsStopsAndVerdictsHoldAcrossServicesAndZonesThroughARestartAndAMove(t *testing.T) {
 	slowtest.Sweep(t)
-	t.Parallel()
-	addrs, ctx, by := freeAddrs(t, 2), t.Context(), admin.Author{}
-	cfg := server.Config{
-		Controller: true, Ledger: true, Relay: true, Bootstrap: true, Listen: addrs[0], RelayListen: addrs[1],
-		DataDir: t.TempDir(), InitialConfig: fmt.Appendf(nil, mixedConfig, "ads"), Logger: slog.New(slog.DiscardHandler),
-	}
-	s := must(server.Start(cfg))(t)
-	t.Cleanup(func() { _ = s.Close() })
-	f, op := &mixedFleet{t: t, relay: s.RelayAddr()}, dial(t, transport.Config{}, s.Addr())
-	ends := map[string]func(){}
-	for _, zone := range []string{"a", "b"} {
-		f.startGate(zone)
-		f.startFrontEnd(6, "feed", zone, "quick")
-		ends[zone] = f.startFrontEnd(6, "ads", zone, "slow", "slow", "doomed")
-	}
-	endJudged, endCrowd := f.startFrontEnd(6, "ads", "a", "rude", "harmful"), f.startFrontEnd(24, "ads", "b", "rude", "harmful")
-	for _, plan := range []string{"quick", "slow", "doomed"} {
-		f.awaitServed(plan, "b")
-	}
-	checkVerdicts := f.awaitVerdicts(op)
-	endCrowd()
-
-	const limit = 0.05
-	must(op.LimitIn(ctx, by, admin.Scope{Plan: "slow"}, limit))(t)
-	stops := []admin.Scope{{Plan: "doomed"}, {Zone: "b", Unseen: true}}
-	for _, in := range stops {
-		must(op.StopIn(ctx, by, in))(t)
-	}
-	for _, in := range stops {
-		must(op.AwaitStopIn(ctx, in, nil))(t)
-	}
-	stopped, slow := func(c mixedCall) bool { return c.plan == "doomed" || c.zone == "b" }, func(c mixedCall) bool { return c.plan == "slow" }
-	confirmed, stoppedBefore, slowBefore := time.Now(), f.units(&f.begun, stopped), f.units(&f.begun, slow)
-	check := func(after string) {
-		checkVerdicts(after)
-		f.awaitServed("quick", "a")
-		f.awaitServed("slow", "a")
-		if late, minors := f.units(&f.begun, stopped)-stoppedBefore, f.units(&f.begun, func(c mixedCall) bool { return c.segment == "minors" }); late+minors > 0 {
-			t.Errorf("after %s, %d units of stopped work have run, and %d for minors", after, late, minors)
+	bubble.Test(t, func(t *testing.T) {
+		addrs, ctx, by := freeAddrs(t, 2), t.Context(), admin.Author{}
+		cfg := server.Config{
+			Controller: true, Ledger: true, Relay: true, Bootstrap: true, Listen: addrs[0], RelayListen: addrs[1],
+			DataDir: t.TempDir(), InitialConfig: fmt.Appendf(nil, mixedConfig, "ads"), Logger: slog.New(slog.DiscardHandler),
 		}
-		// A limit holds on average over a few seconds, and a new leader or service must first measure the plan.
-		used := (time.Duration(f.units(&f.begun, slow)-slowBefore) * slowUnit).Seconds()
-		allowed := limit * 2 * mixedSlots * (time.Since(confirmed) + 6*time.Second).Seconds()
-		if t.Logf("after %s, the limited plan has used %.1f s of %.1f", after, used, allowed); used > allowed {
-			t.Fail()
+		s := must(server.Start(cfg))(t)
+		t.Cleanup(func() { _ = s.Close() })
+		f, op := &mixedFleet{t: t, relay: s.RelayAddr()}, dial(t, transport.Config{}, s.Addr())
+		ends := map[string]func(){}
+		for _, zone := range []string{"a", "b"} {
+			f.startGate(zone)
+			f.startFrontEnd(6, "feed", zone, "quick")
+			ends[zone] = f.startFrontEnd(6, "ads", zone, "slow", "slow", "doomed")
 		}
-	}
-	for range 3 {
-		f.awaitServed("slow", "a")
-	}
-	check("the stops")
+		endJudged, endCrowd := f.startFrontEnd(6, "ads", "a", "rude", "harmful"), f.startFrontEnd(24, "ads", "b", "rude", "harmful")
+		for _, plan := range []string{"quick", "slow", "doomed"} {
+			f.awaitServed(plan, "b")
+		}
+		checkVerdicts := f.awaitVerdicts(op)
+		endCrowd()
 
-	_ = s.Close()
-	s = must(server.Start(cfg))(t)
-	check("a restart")
+		const limit = 0.05
+		must(op.LimitIn(ctx, by, admin.Scope{Plan: "slow"}, limit))(t)
+		stops := []admin.Scope{{Plan: "doomed"}, {Zone: "b", Unseen: true}}
+		for _, in := range stops {
+			must(op.StopIn(ctx, by, in))(t)
+		}
+		for _, in := range stops {
+			must(op.AwaitStopIn(ctx, in, nil))(t)
+		}
+		stopped, slow := func(c mixedCall) bool { return c.plan == "doomed" || c.zone == "b" }, func(c mixedCall) bool { return c.plan == "slow" }
+		confirmed, stoppedBefore, slowBefore := time.Now(), f.units(&f.begun, stopped), f.units(&f.begun, slow)
+		check := func(after string) {
+			checkVerdicts(after)
+			f.awaitServed("quick", "a")
+			f.awaitServed("slow", "a")
+			if late, minors := f.units(&f.begun, stopped)-stoppedBefore, f.units(&f.begun, func(c mixedCall) bool { return c.segment == "minors" }); late+minors > 0 {
+				t.Errorf("after %s, %d units of stopped work have run, and %d for minors", after, late, minors)
+			}
+			// A limit holds on average over a few seconds, and a new leader or service must first measure the plan.
+			used := (time.Duration(f.units(&f.begun, slow)-slowBefore) * slowUnit).Seconds()
+			allowed := limit * 2 * mixedSlots * (time.Since(confirmed) + 6*time.Second).Seconds()
+			if t.Logf("after %s, the limited plan has used %.1f s of %.1f", after, used, allowed); used > allowed {
+				t.Fail()
+			}
+		}
+		for range 3 {
+			f.awaitServed("slow", "a")
+		}
+		check("the stops")
 
-	must(op.Apply(ctx, by, fmt.Appendf(nil, mixedConfig, "search")))(t)
-	for zone, end := range ends {
-		end()
-		f.startFrontEnd(6, "search", zone, "slow", "slow", "doomed")
-	}
-	endJudged()
-	f.startFrontEnd(6, "search", "a", "rude", "harmful")
-	for range 4 {
-		f.awaitServed("slow", "a")
-	}
-	check("a move")
+		_ = s.Close()
+		s = must(server.Start(cfg))(t)
+		check("a restart")
+
+		must(op.Apply(ctx, by, fmt.Appendf(nil, mixedConfig, "search")))(t)
+		for zone, end := range ends {
+			end()
+			f.startFrontEnd(6, "search", zone, "slow", "slow", "doomed")
+		}
+		endJudged()
+		f.startFrontEnd(6, "search", "a", "rude", "harmful")
+		for range 4 {
+			f.awaitServed("slow", "a")
+		}
+		check("a move")
+	})
 }

@@ -13,13 +13,13 @@ import (
 	"log/slog"
 	"strconv"
 	"strings"
-	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternfeed/ebb/internal/base/wait"
 	"github.com/lanternfeed/ebb/internal/quorum/raftlog"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -54,7 +54,7 @@ type Store struct {
 	applied   atomic.Pointer[pb.QuorumApplied]
 	compacted atomic.Uint64 // calls of Compact that have ended
 
-	writing sync.Mutex // orders Apply and Install
+	writing wait.Turn // orders Apply and Install
 }
 
 // Open opens the live database in cfg.Dir, or creates one, and removes what

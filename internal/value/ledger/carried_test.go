@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/lanternfeed/ebb/internal/base/bubble"
 	"github.com/lanternfeed/ebb/internal/value/ledger/block"
 	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
 	"github.com/lanternfeed/ebb/internal/value/token"
@@ -126,53 +127,54 @@ func TestEveryTableIsCarriedOrSaidNotToBe(t *testing.T) {
 }
 
 func TestEveryStoredFieldIsCarriedByABackupAndAnImport(t *testing.T) {
-	t.Parallel()
-	records := everyField(time.Now().Unix())
-	var values []reflect.Value
-	var rows block.Block
-	for _, r := range records {
-		values = append(values, reflect.ValueOf(r))
-		rows.Add(&r)
-	}
-	// Only the estimators keep what features have taught them.
-	if names := unset("Record", values); !slices.Equal(names, []string{"Record.Assignment.Features"}) {
-		t.Fatalf("everyField leaves out %v", names)
-	}
+	bubble.Test(t, func(t *testing.T) {
+		records := everyField(time.Now().Unix())
+		var values []reflect.Value
+		var rows block.Block
+		for _, r := range records {
+			values = append(values, reflect.ValueOf(r))
+			rows.Add(&r)
+		}
+		// Only the estimators keep what features have taught them.
+		if names := unset("Record", values); !slices.Equal(names, []string{"Record.Assignment.Features"}) {
+			t.Fatalf("everyField leaves out %v", names)
+		}
 
-	from := newCluster(t, 1)
-	from.send(newSource(1).entries(20, time.Now().Add(-5*time.Hour)))
-	s := service{Node: from.hosts[0].node}
-	for _, name := range []string{"shelved", "click"} {
-		must(0, s.follow(patient(t), &ebbv1.OutcomeUses{Uses: []*ebbv1.OutcomeUse{{Plan: "p", Outcome: name}}}))
-	}
-	must(s.appendLive(patient(t), &rows))
-	_, _, err := from.client.PruneAs(patient(t), ledgerclient.Pruning{Before: time.Now().Add(-2 * time.Hour), KeepTallies: true}, func(uint64) {})
-	if got := must(recordsOf(t, from), err); !reflect.DeepEqual(got, records) {
-		t.Fatalf("the source has\n%+v\nof\n%+v", got, records)
-	}
+		from := newCluster(t, 1)
+		from.send(newSource(1).entries(20, time.Now().Add(-5*time.Hour)))
+		s := service{Node: from.hosts[0].node}
+		for _, name := range []string{"shelved", "click"} {
+			must(0, s.follow(patient(t), &ebbv1.OutcomeUses{Uses: []*ebbv1.OutcomeUse{{Plan: "p", Outcome: name}}}))
+		}
+		must(s.appendLive(patient(t), &rows))
+		_, _, err := from.client.PruneAs(patient(t), ledgerclient.Pruning{Before: time.Now().Add(-2 * time.Hour), KeepTallies: true}, func(uint64) {})
+		if got := must(recordsOf(t, from), err); !reflect.DeepEqual(got, records) {
+			t.Fatalf("the source has\n%+v\nof\n%+v", got, records)
+		}
 
-	for way, carry := range map[string]func(to *cluster){
-		"a backup": func(to *cluster) { to.restore(from.backup()) },
-		"an import of a cluster": func(to *cluster) {
-			must((&ledgerclient.Copier{From: from.client, To: to.client}).Pass(patient(t)))
-			must(to.client.Keys(patient(t), must(from.client.Keys(patient(t)))...))
-		},
-		"an import of a folder": func(to *cluster) {
-			must(0, s.group.View(patient(t), func(ctx context.Context, db pebble.Reader) error {
-				_, err := s.cfg.salvage(ctx, db, nil, to.client)
-				return err
-			}))
-		},
-	} {
-		to := newCluster(t, 1)
-		carry(to)
-		for name, contents := range fates {
-			if contents == nil || name == "tableKeys" && way == "a backup" { // A viewer may make one.
-				continue
-			}
-			if got, want := contents(t, to), contents(t, from); !reflect.DeepEqual(got, want) || reflect.ValueOf(want).IsZero() {
-				t.Errorf("after %s, %s has\n%+v\nof\n%+v", way, name, got, want)
+		for way, carry := range map[string]func(to *cluster){
+			"a backup": func(to *cluster) { to.restore(from.backup()) },
+			"an import of a cluster": func(to *cluster) {
+				must((&ledgerclient.Copier{From: from.client, To: to.client}).Pass(patient(t)))
+				must(to.client.Keys(patient(t), must(from.client.Keys(patient(t)))...))
+			},
+			"an import of a folder": func(to *cluster) {
+				must(0, s.group.View(patient(t), func(ctx context.Context, db pebble.Reader) error {
+					_, err := s.cfg.salvage(ctx, db, nil, to.client)
+					return err
+				}))
+			},
+		} {
+			to := newCluster(t, 1)
+			carry(to)
+			for name, contents := range fates {
+				if contents == nil || name == "tableKeys" && way == "a backup" { // A viewer may make one.
+					continue
+				}
+				if got, want := contents(t, to), contents(t, from); !reflect.DeepEqual(got, want) || reflect.ValueOf(want).IsZero() {
+					t.Errorf("after %s, %s has\n%+v\nof\n%+v", way, name, got, want)
+				}
 			}
 		}
-	}
+	})
 }

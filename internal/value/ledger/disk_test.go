@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"errors"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -11,7 +10,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lanternfeed/ebb/internal/base/bubble"
 	"github.com/lanternfeed/ebb/internal/base/slowtest"
+	"github.com/lanternfeed/ebb/internal/base/wait"
 	"github.com/lanternfeed/ebb/internal/quorum/raftlog"
 	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
 )
@@ -90,58 +91,62 @@ func (c *cluster) pruneForRoom(age time.Duration) {
 
 func TestPruneMakesRoomOnASmallDiskAgainAndAgain(t *testing.T) {
 	slowtest.Sweep(t)
-	t.Parallel()
-	disk := &smallDisk{MemFS: vfs.NewMem(), size: 8 << 20}
-	c := onDisk(t, disk)
-	for round := range uint64(2) {
-		age := time.Duration(10-2*round) * time.Hour
-		c.fill(round, age)
-		c.pruneForRoom(age - time.Hour)
-		eventually(t, "most of the disk is free", func() bool { return disk.free() > disk.size*3/4 })
-	}
+	bubble.Test(t, func(t *testing.T) {
+		disk := &smallDisk{MemFS: vfs.NewMem(), size: 8 << 20}
+		c := onDisk(t, disk)
+		for round := range uint64(2) {
+			age := time.Duration(10-2*round) * time.Hour
+			c.fill(round, age)
+			c.pruneForRoom(age - time.Hour)
+			eventually(t, "most of the disk is free", func() bool { return disk.free() > disk.size*3/4 })
+		}
+	})
 }
 
 func TestPruneMakesRoomOnADiskThatOthersHaveFilled(t *testing.T) {
 	slowtest.Sweep(t)
-	t.Parallel()
-	disk := &smallDisk{MemFS: vfs.NewMem(), size: 8 << 20}
-	c := onDisk(t, disk)
-	c.fill(0, 2*time.Hour)
-	disk.others.Store(disk.free())
-	c.pruneForRoom(time.Hour)
+	bubble.Test(t, func(t *testing.T) {
+		disk := &smallDisk{MemFS: vfs.NewMem(), size: 8 << 20}
+		c := onDisk(t, disk)
+		c.fill(0, 2*time.Hour)
+		disk.others.Store(disk.free())
+		c.pruneForRoom(time.Hour)
+	})
 }
 
 // Here all that the ledger holds is in its log and its memory.
 func TestPruneFreesTheLog(t *testing.T) {
 	slowtest.Sweep(t)
-	t.Parallel()
-	disk := &smallDisk{MemFS: vfs.NewMem(), size: 100 << 30}
-	c := onDisk(t, disk)
-	c.send(newSource(1).entries(10_000, time.Now().Add(-2*time.Hour)))
-	before := raftlog.FolderBytes(disk, "ledger/log")
-	c.pruneForRoom(time.Hour)
-	eventually(t, "the log is cut", func() bool { return raftlog.FolderBytes(disk, "ledger/log") < before/10 })
+	bubble.Test(t, func(t *testing.T) {
+		disk := &smallDisk{MemFS: vfs.NewMem(), size: 100 << 30}
+		c := onDisk(t, disk)
+		c.send(newSource(1).entries(10_000, time.Now().Add(-2*time.Hour)))
+		before := raftlog.FolderBytes(disk, "ledger/log")
+		c.pruneForRoom(time.Hour)
+		eventually(t, "the log is cut", func() bool { return raftlog.FolderBytes(disk, "ledger/log") < before/10 })
+	})
 }
 
 // Late outcomes in each block make a prune write every block again.
 func TestAPruneThatRewritesEveryBlockNeedsLittleRoom(t *testing.T) {
 	slowtest.Sweep(t)
-	t.Parallel()
-	disk := &smallDisk{MemFS: vfs.NewMem(), size: 16 << 20}
-	c := newCluster(t, 1, func(cfg *Config) { cfg.Quorum.FS, cfg.layout.blockRows, cfg.ReserveBytes = disk, 2000, 1<<10 })
-	late, fresh, ctx := newSource(1), newSource(2), patient(t)
-	for range 20 {
-		must(c.client.Append(ctx, append(late.entries(400, time.Now().Add(-2*time.Hour)), fresh.entries(1200, time.Now())...)))
-	}
-	c.pruneAndSettle(3 * time.Hour)
-	held := raftlog.FolderBytes(disk, "ledger")
-	disk.others.Store(disk.free() - held/2)
-	c.pruneAndSettle(time.Hour)
-	if state := c.hosts[0].node.Group().Status().State; state != "leader" {
-		t.Fatalf("the node is %s", state)
-	}
-	eventually(t, "the folder is smaller", func() bool { return raftlog.FolderBytes(disk, "ledger") < held*9/10 })
-	c.requireEverywhere(fresh.want)
+	bubble.Test(t, func(t *testing.T) {
+		disk := &smallDisk{MemFS: vfs.NewMem(), size: 16 << 20}
+		c := newCluster(t, 1, func(cfg *Config) { cfg.Quorum.FS, cfg.layout.blockRows, cfg.ReserveBytes = disk, 2000, 1<<10 })
+		late, fresh, ctx := newSource(1), newSource(2), patient(t)
+		for range 20 {
+			must(c.client.Append(ctx, append(late.entries(400, time.Now().Add(-2*time.Hour)), fresh.entries(1200, time.Now())...)))
+		}
+		c.pruneAndSettle(3 * time.Hour)
+		held := raftlog.FolderBytes(disk, "ledger")
+		disk.others.Store(disk.free() - held/2)
+		c.pruneAndSettle(time.Hour)
+		if state := c.hosts[0].node.Group().Status().State; state != "leader" {
+			t.Fatalf("the node is %s", state)
+		}
+		eventually(t, "the folder is smaller", func() bool { return raftlog.FolderBytes(disk, "ledger") < held*9/10 })
+		c.requireEverywhere(fresh.want)
+	})
 }
 
 func (c *cluster) pruneAndSettle(age time.Duration) {
@@ -152,37 +157,39 @@ func (c *cluster) pruneAndSettle(age time.Duration) {
 }
 
 func TestABallastThatHoldsNothingIsWrittenAgain(t *testing.T) {
-	t.Parallel()
-	disk := &smallDisk{MemFS: vfs.NewMem(), size: 8 << 20}
-	if err := errors.Join(disk.MkdirAll("ledger", 0o700), must(disk.Create("ledger/"+ballastFile, "")).Close()); err != nil {
-		t.Fatal(err)
-	}
-	onDisk(t, disk)
-	eventually(t, "the ballast holds room", func() bool {
-		info, err := disk.Stat("ledger/" + ballastFile)
-		return err == nil && uint64(info.Size()) == usualReserve(disk.size)/4
+	bubble.Test(t, func(t *testing.T) {
+		disk := &smallDisk{MemFS: vfs.NewMem(), size: 8 << 20}
+		if err := errors.Join(disk.MkdirAll("ledger", 0o700), must(disk.Create("ledger/"+ballastFile, "")).Close()); err != nil {
+			t.Fatal(err)
+		}
+		onDisk(t, disk)
+		eventually(t, "the ballast holds room", func() bool {
+			info, err := disk.Stat("ledger/" + ballastFile)
+			return err == nil && uint64(info.Size()) == usualReserve(disk.size)/4
+		})
 	})
 }
 
 // hangingDisk does not say how full it is while hung is locked.
 type hangingDisk struct {
 	vfs.FS
-	hung *sync.RWMutex
+	hung *wait.Turn
 }
 
 func (d hangingDisk) GetDiskUsage(dir string) (vfs.DiskUsage, error) {
-	d.hung.RLock()
-	defer d.hung.RUnlock()
+	d.hung.Lock()
+	defer d.hung.Unlock()
 	return d.FS.GetDiskUsage(dir)
 }
 
 // If its writes hang too, the leader then hands over.
 func TestARecordReachesTheLogThoughTheDiskCannotBeMeasured(t *testing.T) {
-	t.Parallel()
-	var hung sync.RWMutex
-	c := newCluster(t, 1, func(cfg *Config) { cfg.Quorum.FS = hangingDisk{cfg.Quorum.FS, &hung} })
-	c.leader()
-	hung.Lock()
-	defer hung.Unlock()
-	c.send(newSource(1).entries(100, time.Now()))
+	bubble.Test(t, func(t *testing.T) {
+		var hung wait.Turn
+		c := newCluster(t, 1, func(cfg *Config) { cfg.Quorum.FS = hangingDisk{cfg.Quorum.FS, &hung} })
+		c.leader()
+		hung.Lock()
+		defer hung.Unlock()
+		c.send(newSource(1).entries(100, time.Now()))
+	})
 }

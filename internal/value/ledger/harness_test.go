@@ -59,7 +59,8 @@ func eventually(t *testing.T, what string, done func() bool) {
 
 // A host keeps its port through restarts of its node, so that no other test can take it.
 type host struct {
-	port   *net.TCPListener
+	port   net.Listener
+	calls  chan net.Conn // what the port has accepted
 	disk   *vfs.MemFS
 	full   atomic.Bool
 	cut    *atomic.Bool // Of the running node: it can send nothing more.
@@ -68,17 +69,35 @@ type host struct {
 	served chan struct{}
 }
 
-type lentPort struct{ *net.TCPListener }
+// accept has connections wait for the next node while none runs, as the kernel's queue does.
+func (h *host) accept() {
+	defer close(h.calls)
+	for conn, err := h.port.Accept(); err == nil; conn, err = h.port.Accept() {
+		h.calls <- conn
+	}
+}
 
-func (p lentPort) Close() error { return p.SetDeadline(time.Now()) }
+// lentPort is a host's port for as long as one node runs.
+type lentPort struct {
+	*host
+	lent     context.Context
+	giveBack context.CancelFunc
+}
 
-// Accept hides that the error is a timeout, which gRPC would retry.
+func (p lentPort) Addr() net.Addr { return p.port.Addr() }
+
+func (p lentPort) Close() error {
+	p.giveBack()
+	return nil
+}
+
 func (p lentPort) Accept() (net.Conn, error) {
-	conn, err := p.TCPListener.Accept()
-	if err != nil {
+	select {
+	case conn := <-p.calls:
+		return conn, nil
+	case <-p.lent.Done():
 		return nil, net.ErrClosed
 	}
-	return conn, nil
 }
 
 type cuttableConn struct {
@@ -88,7 +107,7 @@ type cuttableConn struct {
 
 func (c cuttableConn) Write(p []byte) (int, error) {
 	if c.cut.Load() {
-		return 0, net.ErrClosed
+		return len(p), nil // gRPC would spin on an error, until its reader saw one too.
 	}
 	return c.Conn.Write(p)
 }
@@ -143,6 +162,9 @@ func newCluster(t *testing.T, size int, adjust ...func(*Config)) *cluster {
 		c.powerOff(c.all()...)
 		for _, h := range c.hosts {
 			h.port.Close()
+			for conn := range h.calls {
+				conn.Close()
+			}
 		}
 	})
 	must(quorum.Admin{Group: "ledger", Addrs: c.addrs}.Bootstrap(patient(t)))
@@ -150,8 +172,9 @@ func newCluster(t *testing.T, size int, adjust ...func(*Config)) *cluster {
 }
 
 func (c *cluster) addHost() {
-	port := must(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
-	c.hosts, c.addrs = append(c.hosts, &host{port: port, disk: vfs.NewCrashableMem()}), append(c.addrs, port.Addr().String())
+	h := &host{port: must(transport.Config{}.ListenRaw("")), calls: make(chan net.Conn), disk: vfs.NewCrashableMem()}
+	go h.accept()
+	c.hosts, c.addrs = append(c.hosts, h), append(c.addrs, h.port.Addr().String())
 }
 
 func (c *cluster) all() (indexes []int) {
@@ -176,10 +199,10 @@ func (c *cluster) start(indexes ...int) {
 		h.node = must(Open(cfg))
 		h.node.Register(h.server)
 		quorum.Register(h.server, h.node.Group())
-		_ = h.port.SetDeadline(time.Time{})
+		lent, giveBack := context.WithCancel(context.Background())
 		go func() {
 			defer close(h.served)
-			_ = h.server.Serve(lentPort{h.port})
+			_ = h.server.Serve(lentPort{h, lent, giveBack})
 		}()
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/lanternfeed/ebb/internal/base/bubble"
 	"github.com/lanternfeed/ebb/internal/base/knownbug"
 	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/value/ledger/block"
@@ -228,23 +229,24 @@ func TestATallyThatFiledNothingIsMadeAgainOnlyIfAGuessIsWrong(t *testing.T) {
 // The first client only makes the ledger busy. Some of its blocks may be thinned before it is.
 func TestEveryNodeOfABusyLedgerGetsItsSecondsIndexed(t *testing.T) {
 	slowtest.Sweep(t)
-	t.Parallel()
-	c, at := newCluster(t, 3), time.Now().Add(-2*time.Hour)
-	c.send(newSource(1).entries(busyBlocks*smallLayout.blockRows*2/3, at.Add(-time.Hour)))
-	c.send(newSource(2).entries(1000, at))
-	period := ledgerclient.Query{Since: at, Until: at.Add(time.Second)}
-	want := must(c.client.ScanReport(patient(t), period, bothOutcomes)).Outcomes[0].Plans
-	for _, period.Node = range c.addrs {
-		eventually(t, "a report reads only the open block", func() bool {
-			var read uint64
-			period.Progress = func(done, _ uint64) { read = done }
-			got := must(c.client.Report(patient(t), period, bothOutcomes)).Outcomes[0].Plans
-			if len(got) == 0 || !slices.EqualFunc(got, want, func(a, b uplift.PlanValue) bool { return a.Treated == b.Treated && a.Untreated == b.Untreated }) {
-				t.Fatalf("got %v, want %v", got, want)
-			}
-			return read < uint64(smallLayout.blockRows)
-		})
-	}
+	bubble.Test(t, func(t *testing.T) {
+		c, at := newCluster(t, 3), time.Now().Add(-2*time.Hour)
+		c.send(newSource(1).entries(busyBlocks*smallLayout.blockRows*2/3, at.Add(-time.Hour)))
+		c.send(newSource(2).entries(1000, at))
+		period := ledgerclient.Query{Since: at, Until: at.Add(time.Second)}
+		want := must(c.client.ScanReport(patient(t), period, bothOutcomes)).Outcomes[0].Plans
+		for _, period.Node = range c.addrs {
+			eventually(t, "a report reads only the open block", func() bool {
+				var read uint64
+				period.Progress = func(done, _ uint64) { read = done }
+				got := must(c.client.Report(patient(t), period, bothOutcomes)).Outcomes[0].Plans
+				if len(got) == 0 || !slices.EqualFunc(got, want, func(a, b uplift.PlanValue) bool { return a.Treated == b.Treated && a.Untreated == b.Untreated }) {
+					t.Fatalf("got %v, want %v", got, want)
+				}
+				return read < uint64(smallLayout.blockRows)
+			})
+		}
+	})
 }
 
 func TestAPeriodOfBusySecondsEndsExactly(t *testing.T) {

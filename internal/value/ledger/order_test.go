@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternfeed/ebb/internal/base/bubble"
 	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/value/ledger/block"
 	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
@@ -165,42 +166,43 @@ func TestANamedOutcomeLeavesTheRunningEstimatesOfOthersAlone(t *testing.T) {
 
 // The three backups have the same requests. Only the last has the late outcomes.
 func TestAnOlderBackupDoesNotDisplaceLateOutcomes(t *testing.T) {
-	t.Parallel()
-	from, pruned, hour, signer := newCluster(t, 1), newCluster(t, 1), time.Now().Add(-24*time.Hour).Truncate(time.Hour), token.NewSigner(testKey)
-	var early, late []*ebbv1.LedgerEntry
-	for i := range uint64(400) {
-		a := token.Assignment{ID: token.ID{Source: 1, Seq: i + 1}, Issued: hour.Unix(), Plan: "deep", Probability: 0.5, SampleRate: 1, Treated: i%2 == 0, Delivered: i%2 == 0}
-		early, late = append(early, &ebbv1.LedgerEntry{Token: signer.Sign(a)}), append(late, ledgerclient.Entry(signer.Sign(a), "", float64(i%4)))
-	}
-	keep := func(c *cluster) []byte {
-		_, _, err := c.client.PruneAs(patient(t), ledgerclient.Pruning{Before: hour.Add(time.Hour), KeepTallies: true}, func(uint64) {})
-		return must(c.backup(), err)
-	}
-	must(from.client.Append(patient(t), slices.Concat(early, late[:100])))
-	oldRecords := from.backup()
-	pruned.restore(oldRecords)
-	oldTally := keep(pruned)
-	must(from.client.Append(patient(t), late))
-	want, newTally := from.scanReport(), keep(from)
-	require := func(c *cluster, rivals int) {
-		t.Helper()
-		got := must(c.client.Report(patient(t), ledgerclient.Query{}, bothOutcomes))
-		if err := differ(got.Outcomes, want.Outcomes); err != nil || got.RivalHours != rivals {
-			t.Errorf("%d hours have rivals: %v", got.RivalHours, err)
+	bubble.Test(t, func(t *testing.T) {
+		from, pruned, hour, signer := newCluster(t, 1), newCluster(t, 1), time.Now().Add(-24*time.Hour).Truncate(time.Hour), token.NewSigner(testKey)
+		var early, late []*ebbv1.LedgerEntry
+		for i := range uint64(400) {
+			a := token.Assignment{ID: token.ID{Source: 1, Seq: i + 1}, Issued: hour.Unix(), Plan: "deep", Probability: 0.5, SampleRate: 1, Treated: i%2 == 0, Delivered: i%2 == 0}
+			early, late = append(early, &ebbv1.LedgerEntry{Token: signer.Sign(a)}), append(late, ledgerclient.Entry(signer.Sign(a), "", float64(i%4)))
 		}
-	}
-	pruned.restore(newTally)
-	require(pruned, 0)
-	for _, backups := range [][][]byte{{oldRecords, oldTally, newTally}, {newTally, oldTally, oldRecords}} {
-		c := newCluster(t, 1)
-		for _, backup := range backups {
-			c.restore(backup)
+		keep := func(c *cluster) []byte {
+			_, _, err := c.client.PruneAs(patient(t), ledgerclient.Pruning{Before: hour.Add(time.Hour), KeepTallies: true}, func(uint64) {})
+			return must(c.backup(), err)
 		}
-		require(c, 1)
-		if must(c.client.Report(patient(t), ledgerclient.Query{Until: hour.Add(time.Minute)}, bothOutcomes)).RivalHours != 1 {
-			t.Error("a part of the hour is reported from the older records with no note")
+		must(from.client.Append(patient(t), slices.Concat(early, late[:100])))
+		oldRecords := from.backup()
+		pruned.restore(oldRecords)
+		oldTally := keep(pruned)
+		must(from.client.Append(patient(t), late))
+		want, newTally := from.scanReport(), keep(from)
+		require := func(c *cluster, rivals int) {
+			t.Helper()
+			got := must(c.client.Report(patient(t), ledgerclient.Query{}, bothOutcomes))
+			if err := differ(got.Outcomes, want.Outcomes); err != nil || got.RivalHours != rivals {
+				t.Errorf("%d hours have rivals: %v", got.RivalHours, err)
+			}
 		}
-		keep(c)
-		require(c, 0)
-	}
+		pruned.restore(newTally)
+		require(pruned, 0)
+		for _, backups := range [][][]byte{{oldRecords, oldTally, newTally}, {newTally, oldTally, oldRecords}} {
+			c := newCluster(t, 1)
+			for _, backup := range backups {
+				c.restore(backup)
+			}
+			require(c, 1)
+			if must(c.client.Report(patient(t), ledgerclient.Query{Until: hour.Add(time.Minute)}, bothOutcomes)).RivalHours != 1 {
+				t.Error("a part of the hour is reported from the older records with no note")
+			}
+			keep(c)
+			require(c, 0)
+		}
+	})
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lanternfeed/ebb/internal/base/bubble"
 	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
 	"github.com/lanternfeed/ebb/internal/value/token"
@@ -49,62 +50,65 @@ func (d *smallDisk) leave(free uint64) { d.others.Add(d.free() - free) }
 
 func TestTalliesGiveWayToRecordsAndComeBackWithRoom(t *testing.T) {
 	slowtest.Sweep(t)
-	t.Parallel()
-	c := newCluster(t, 3)
-	c.sendHistory()
-	want := c.scanReport()
-	for _, full := range []bool{false, true, false} {
-		for _, h := range c.hosts {
-			h.full.Store(full)
+	bubble.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3)
+		c.sendHistory()
+		want := c.scanReport()
+		for _, full := range []bool{false, true, false} {
+			for _, h := range c.hosts {
+				h.full.Store(full)
+			}
+			for i, h := range c.hosts {
+				eventually(t, "the tallies follow the room", func() bool {
+					_, tallied, _ := h.node.machine.thinnedAndTallied()
+					return full && tallied == 0 || !full && h.node.allTallied()
+				})
+				c.requireReport(i, want)
+			}
 		}
-		for i, h := range c.hosts {
-			eventually(t, "the tallies follow the room", func() bool {
-				_, tallied, _ := h.node.machine.thinnedAndTallied()
-				return full && tallied == 0 || !full && h.node.allTallied()
-			})
-			c.requireReport(i, want)
-		}
-	}
+	})
 }
 
 func TestTalliesStopWellAboveTheReserve(t *testing.T) {
-	t.Parallel()
-	const free = 200 << 20 // Of a fillableDisk that is full.
-	c := newCluster(t, 1, func(cfg *Config) { cfg.ReserveBytes = free * 2 / 3 })
-	c.hosts[0].full.Store(true)
-	c.send(newSource(1).entries(400, time.Now()))
-	node := service{Node: c.hosts[0].node}
-	if _, _, err := node.tallyRound(patient(t), hourly, node.machine.meta.Load().Blocks); !errors.Is(err, errNoRoom) || node.allTallied() {
-		t.Errorf("tallying returned %v", err)
-	}
+	bubble.Test(t, func(t *testing.T) {
+		const free = 200 << 20 // Of a fillableDisk that is full.
+		c := newCluster(t, 1, func(cfg *Config) { cfg.ReserveBytes = free * 2 / 3 })
+		c.hosts[0].full.Store(true)
+		c.send(newSource(1).entries(400, time.Now()))
+		node := service{Node: c.hosts[0].node}
+		if _, _, err := node.tallyRound(patient(t), hourly, node.machine.meta.Load().Blocks); !errors.Is(err, errNoRoom) || node.allTallied() {
+			t.Errorf("tallying returned %v", err)
+		}
+	})
 }
 
 func TestAPruneThatKeepsTalliesWorksOnAFullDisk(t *testing.T) {
 	slowtest.Sweep(t)
-	t.Parallel()
-	c, disk := onSmallDisk(t)
-	node := c.hosts[0].node
-	c.sendLightDays()
-	eventually(t, "all is tallied", node.allTallied)
-	missing := ledgerclient.Missing{"": unknown}
-	want := must(c.client.Report(patient(t), ledgerclient.Query{}, missing))
-	c.pruneAndSettle(2 * lightHours * time.Hour)
-	disk.leave(smallReserve)
-	rows := node.Info().Rows
-	_, _, err := c.client.PruneAs(patient(t), ledgerclient.Pruning{Before: time.Now().Add(-time.Hour), KeepTallies: true}, func(uint64) {
-		if kept := node.keptBytes(t); node.Info().Rows == rows && kept > smallReserve/2 {
-			t.Fatalf("the prune has kept %d KiB of tallies, and deleted no record", kept>>10)
+	bubble.Test(t, func(t *testing.T) {
+		c, disk := onSmallDisk(t)
+		node := c.hosts[0].node
+		c.sendLightDays()
+		eventually(t, "all is tallied", node.allTallied)
+		missing := ledgerclient.Missing{"": unknown}
+		want := must(c.client.Report(patient(t), ledgerclient.Query{}, missing))
+		c.pruneAndSettle(2 * lightHours * time.Hour)
+		disk.leave(smallReserve)
+		rows := node.Info().Rows
+		_, _, err := c.client.PruneAs(patient(t), ledgerclient.Pruning{Before: time.Now().Add(-time.Hour), KeepTallies: true}, func(uint64) {
+			if kept := node.keptBytes(t); node.Info().Rows == rows && kept > smallReserve/2 {
+				t.Fatalf("the prune has kept %d KiB of tallies, and deleted no record", kept>>10)
+			}
+		})
+		if state := node.Group().Status(); err != nil || state.State != "leader" || node.Info().Rows > 0 {
+			t.Fatalf("the prune returned %v, and left %d rows on a node that is %+v", err, node.Info().Rows, state)
+		}
+		got := must(c.client.Report(patient(t), ledgerclient.Query{}, missing))
+		for i, plan := range want.Outcomes[0].Plans {
+			if kept := got.Outcomes[0].Plans[i]; kept.Treated != plan.Treated || kept.Untreated != plan.Untreated {
+				t.Errorf("kept %+v of %+v", kept, plan)
+			}
 		}
 	})
-	if state := node.Group().Status(); err != nil || state.State != "leader" || node.Info().Rows > 0 {
-		t.Fatalf("the prune returned %v, and left %d rows on a node that is %+v", err, node.Info().Rows, state)
-	}
-	got := must(c.client.Report(patient(t), ledgerclient.Query{}, missing))
-	for i, plan := range want.Outcomes[0].Plans {
-		if kept := got.Outcomes[0].Plans[i]; kept.Treated != plan.Treated || kept.Untreated != plan.Untreated {
-			t.Errorf("kept %+v of %+v", kept, plan)
-		}
-	}
 }
 
 func TestABackupByVersion03HasTheKeptTallies(t *testing.T) {
@@ -124,17 +128,18 @@ func TestABackupByVersion03HasTheKeptTallies(t *testing.T) {
 
 func TestANodeThatTalliesHaveLeftNoByteComesBack(t *testing.T) {
 	slowtest.Sweep(t)
-	t.Parallel()
-	c, disk := onSmallDisk(t)
-	c.sendLightDays()
-	eventually(t, "all is tallied", c.hosts[0].node.allTallied)
-	want := c.read(0)
-	c.powerOff(0)
-	must(0, disk.Remove("ledger/"+ballastFile))
-	disk.leave(0)
-	c.start(0)
-	eventually(t, "it leads again", func() bool { return c.hosts[0].node.leadership().IsSelf })
-	c.requireEverywhere(want)
+	bubble.Test(t, func(t *testing.T) {
+		c, disk := onSmallDisk(t)
+		c.sendLightDays()
+		eventually(t, "all is tallied", c.hosts[0].node.allTallied)
+		want := c.read(0)
+		c.powerOff(0)
+		must(0, disk.Remove("ledger/"+ballastFile))
+		disk.leave(0)
+		c.start(0)
+		eventually(t, "it leads again", func() bool { return c.hosts[0].node.leadership().IsSelf })
+		c.requireEverywhere(want)
+	})
 }
 
 func TestAStepOfKeepingSumsUpOnlyAFewBlocks(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lanternfeed/ebb/internal/base/bubble"
 	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/quorum/raftlog"
 	"github.com/lanternfeed/ebb/internal/value/ledger/block"
@@ -81,23 +82,24 @@ func (h *host) spoil(t *testing.T, in table) {
 
 func TestALedgerWithDamagedEstimatesMendsTheRecordsOfALaterOne(t *testing.T) {
 	slowtest.Sweep(t)
-	t.Parallel()
-	c, source := newCluster(t, 3, func(cfg *Config) { cfg.Quorum.RetainBytes = 64 << 20 }), newSource(1)
-	c.awaitVoters()
-	for i, h := range c.hosts[:2] {
-		c.send(source.entries(1500, time.Now()))
-		must(0, h.node.group.CatchUp(patient(t)))
-		must(0, h.node.group.Compact(patient(t), []byte{0}, []byte{0xff}))
-		c.powerOff(i)
-	}
-	c.powerOff(2)
-	c.hosts[0].spoil(t, tableEstimators)
-	c.hosts[1].spoil(t, tableBlocks)
-	c.hosts[2].disk = vfs.NewCrashableMem()
-	c.start(c.all()...)
-	if state := c.hosts[0].node.group.Status(); !strings.Contains(state.Detail, "corrupt") {
-		t.Fatalf("the older is %+v", state)
-	}
-	c.awaitVoters()
-	c.requireEverywhere(source.want)
+	bubble.Test(t, func(t *testing.T) {
+		c, source := newCluster(t, 3, func(cfg *Config) { cfg.Quorum.RetainBytes = 64 << 20 }), newSource(1)
+		c.awaitVoters()
+		for i, h := range c.hosts[:2] {
+			c.send(source.entries(1500, time.Now()))
+			must(0, h.node.group.CatchUp(patient(t)))
+			must(0, h.node.group.Compact(patient(t), []byte{0}, []byte{0xff}))
+			c.powerOff(i)
+		}
+		c.powerOff(2)
+		c.hosts[0].spoil(t, tableEstimators)
+		c.hosts[1].spoil(t, tableBlocks)
+		c.hosts[2].disk = vfs.NewCrashableMem()
+		c.start(c.all()...)
+		if state := c.hosts[0].node.group.Status(); !strings.Contains(state.Detail, "corrupt") {
+			t.Fatalf("the older is %+v", state)
+		}
+		c.awaitVoters()
+		c.requireEverywhere(source.want)
+	})
 }
