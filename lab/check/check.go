@@ -118,6 +118,7 @@ func (j *Judge) reportWith(w witnesses) *report.Report {
 		j.judgeInterleaved(r)
 	}
 	j.judgeFailures(r)
+	j.compareFailures(r)
 	j.judgePurity(r)
 	j.judgeDecay(r)
 	j.judgeDurability(r)
@@ -128,6 +129,8 @@ func (j *Judge) reportWith(w witnesses) *report.Report {
 		j.weighNoise(r, w)
 	}
 	j.reportHarvest(r)
+	j.reportLosses(r)
+	j.reportRefusals(r)
 	j.reportEvents(r, unsliced)
 	j.reportNodes(r)
 	j.reportCost(r)

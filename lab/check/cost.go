@@ -134,18 +134,26 @@ func (j *Judge) reportCost(r *report.Report) {
 	var control, treated footprint
 	var fit messageFit
 	var bytes payload
+	var gates, sidecars float64
 	for _, p := range j.pairs {
 		control.add(p.controlFootprint)
 		treated.add(p.treatedFootprint)
 		fit.add(&p.messages)
 		bytes.add(p.payload)
+		gates, sidecars = gates+p.gateCores, sidecars+p.sidecarCores
 	}
 	r.Cost = report.Cost{
 		FrontEndCPURatio: ratio(treated.frontEnds, control.frontEnds), ControlPlaneCores: report.Number(treated.controlPlane) / report.Number(r.Pairs),
 		FrontEndMessages: fit.perReply(), FrontEndMessagesPerRequest: ratio(fit.messages[causeTime], fit.causes[causeTime][causeRequests]),
 	}
+	pairs := float64(r.Pairs)
+	by := report.AddedCores{Servers: r.Cost.ControlPlaneCores, FrontEnds: ratio(treated.frontEnds-control.frontEnds, pairs), Sidecars: ratio(sidecars, pairs), Gates: ratio(gates, pairs)}
+	r.Cost.AddedCores, r.Cost.AddedBy = by.Servers+by.FrontEnds+by.Sidecars+by.Gates, &by
+	for _, plan := range r.Plans {
+		r.Cost.DeliveredCores += orZero(plan.DeliveredCores)
+	}
 	if r.Interleaved { // Neither half is without extra work.
-		r.Cost = report.Cost{FrontEndCPURatio: worst(), ControlPlaneCores: worst(), FrontEndMessagesPerRequest: worst()}
+		r.Cost = report.Cost{FrontEndCPURatio: worst(), ControlPlaneCores: worst(), FrontEndMessagesPerRequest: worst(), AddedCores: worst(), DeliveredCores: worst()}
 	}
 	r.Cost.CrossZoneShare, r.Cost.RelayBytesShare = bytes.crossZoneShare(), bytes.relayedShare()
 	r.RoundTrip = report.RoundTrip{

@@ -71,12 +71,13 @@ func (p *pair) countNewFailures(from, to time.Duration, only filter, plan scenar
 }
 
 // strained reports whether an event that acts on baseline may have slowed a request of that time.
+// Pauses stand for the machine itself, so they are no such event.
 func (p *pair) strained(at time.Duration) bool {
 	timeout := p.fleet.Scenario.Service.TimeoutMs.Duration()
 	reserved := func(host int) bool { return p.fleet.Hosts[host].Pool != scenario.Opportunistic }
 	serves := func(t scenario.Targets) bool { return len(t.Clients) > 0 || slices.ContainsFunc(t.Hosts, reserved) }
 	return slices.ContainsFunc(p.timeline, func(o scenario.Occurrence) bool {
-		return o.Start-timeout <= at && at <= o.End+timeout && (serves(o.On) || serves(o.Source) && serves(o.Dest))
+		return o.Kind != scenario.Steal && o.Start-timeout <= at && at <= o.End+timeout && (serves(o.On) || serves(o.Source) && serves(o.Dest))
 	})
 }
 

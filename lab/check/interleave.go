@@ -23,6 +23,9 @@ const (
 	// Means further than outlying times from their median must be as likely under it as over, by a sign test at skewLevel.
 	outlying, skewLevel = 1.25, 0.02
 
+	// failureLevel is that of the sign test for more failures on than off.
+	failureLevel = 0.02
+
 	numGates = 3
 )
 
@@ -37,27 +40,63 @@ func (p *pair) wholeSeconds() (spans []span) {
 	return spans
 }
 
-// interleave takes the seconds two at a time. One half of the pair is on in the first and the other
-// in the second, so their ratios' product is free of the halves' drift. While either slice
-// has too few requests, both take in the next two seconds.
-func (l *latencies) interleave(seconds []span) (m means) {
+// couples takes the seconds two at a time. One half of the pair is on in the first and the other
+// in the second. While either slice has too few requests, both take in the next two seconds.
+func couples(seconds []span) (all [][2][]span) {
 	var slice [2][]span
 	var size [2]int
 	for n, in := range seconds {
 		slice[n%2], size[n%2] = append(slice[n%2], in), size[n%2]+in.to-in.from
-		if n%2 == 0 || min(size[0], size[1]) < leastSlice {
-			continue
+		if n%2 == 1 && min(size[0], size[1]) >= leastSlice {
+			all, slice, size = append(all, slice), [2][]span{}, [2]int{}
 		}
-		even, odd := l.onOverOff(slice[0]), l.onOverOff(slice[1])
+	}
+	return all
+}
+
+// interleave multiplies the ratios of each couple's slices, which frees them of the halves' drift.
+func (l *latencies) interleave(seconds []span) (m means) {
+	for _, couple := range couples(seconds) {
+		even, odd := l.onOverOff(couple[0]), l.onOverOff(couple[1])
 		for g := range m {
 			// A ratio has no value if the gate had no requests, or if both halves failed.
 			if mean := math.Sqrt(even[g] * odd[g]); !math.IsNaN(mean) {
 				m[g] = append(m[g], mean)
 			}
 		}
-		slice, size = [2][]span{}, [2]int{}
 	}
 	return m
+}
+
+// failuresByCouple gives each couple's failures with extra work on, less those with it off.
+func (l *latencies) failuresByCouple(seconds []span) (more []int) {
+	for _, couple := range couples(seconds) {
+		excess := 0
+		for _, in := range slices.Concat(couple[0], couple[1]) {
+			for i := in.from; i < in.to; i++ {
+				excess += oneIf(l.treated[i] == never) - oneIf(l.control[i] == never)
+			}
+		}
+		more = append(more, excess)
+	}
+	return more
+}
+
+// compareFailures adds an interleaved run's sign test to the figures of judgeFailures. It decides no promise.
+func (j *Judge) compareFailures(r *report.Report) {
+	if !r.Interleaved {
+		return
+	}
+	f := &report.InterleavedFailures{On: r.Failures.Treated, Off: r.Failures.Control, Chance: 1}
+	for _, p := range j.pairs {
+		for _, more := range p.moreFailures {
+			f.Couples, f.MoreOn, f.MoreOff = f.Couples+1, f.MoreOn+oneIf(more > 0), f.MoreOff+oneIf(more < 0)
+		}
+	}
+	if f.MoreOn > 0 {
+		f.Chance = report.Number(atMostHeads(f.MoreOff, f.MoreOn+f.MoreOff))
+	}
+	f.Worse, r.Failures.Interleaved = f.Chance <= failureLevel, f
 }
 
 // onOverOff is each gate's ratio in one slice.

@@ -65,6 +65,16 @@ type findings struct {
 
 	controlFootprint, treatedFootprint footprint
 	messages                           messageFit
+	// gateCores is what hosts use beyond the control's and the extra work, and sidecarCores all that sidecars use.
+	gateCores, sidecarCores float64
+
+	// losses is the oracle's value that was not delivered, by cause.
+	losses map[string]float64
+	// refusals are by reason, among watchedRequests.
+	refusals        map[string]refusal
+	watchedRequests float64
+	// moreFailures has, for each couple of an interleaved pair's slices, its failures on less those off.
+	moreFailures []int
 }
 
 // occurrence names an occurrence in every pair, although its time may differ.
@@ -89,6 +99,13 @@ type pair struct {
 	strays []raw.Work
 	// shardsAnswered is by position, and then by shard.
 	shardsAnswered map[int][]uint64
+
+	oracle                       *oracle.Oracle
+	costEvents                   scenario.Timeline
+	controlClocks, treatedClocks *hostClocks
+	// overheads are by resource.
+	overheads []overhead
+	idle      *idleness
 }
 
 // fact is what the checker has worked out about one request.
@@ -96,6 +113,7 @@ type fact struct {
 	values        [scenario.NumPlans]float32
 	oracle        oracle.Shares
 	cpu           spent
+	size          float32
 	shard         uint16
 	segment, zone uint8
 	// attempted is the plan that the client or any worker names, and delivered is
@@ -113,6 +131,10 @@ type second struct {
 	oracleByPlan [scenario.NumPlans]float64
 	// owed is the true cost of the enhanced replies.
 	owed float64
+	// At the oracle's prices, unusedCap is what the rest of the cap is worth. regrets has what enhanced
+	// requests lost, and then what the others did, by their reason.
+	unusedCap float64
+	regrets   []float64
 }
 
 type resourceSecond struct {
@@ -179,9 +201,13 @@ func (p *pair) examineRequests(halves []*half, bare *raw.Recording) error {
 	p.countOverdue(halves[0])
 	p.countOverdue(halves[1])
 	p.controlFailures, p.treatedFailures = p.control.failures, p.treated.failures
-	if err := errors.Join(p.readHeld(halves[0]), p.readHeld(halves[1]), p.readWork(halves)); err != nil {
+	p.idle = p.newIdleness()
+	if err := errors.Join(p.readHeld(halves[0]), p.readHeld(halves[1]), p.readClocks(halves), p.readWork(halves)); err != nil {
 		return err
 	}
+	p.measureOverheads()
+	p.measureLosses()
+	p.idle.measure(p.oracle)
 	p.enroll()
 	p.markLatencies()
 	p.measure()
@@ -207,7 +233,7 @@ func newPair(runs raw.Pair, run raw.Run) (*pair, error) {
 		return nil, err
 	}
 	p := &pair{findings: &findings{run: run, control: runs.Control.Run, fleet: f, timeline: f.Timeline(run.Triggered)}}
-	p.trace = trace.New(f, p.timeline)
+	p.trace, p.costEvents = trace.New(f, p.timeline), p.timeline.Only(scenario.Cost)
 	return p, nil
 }
 
@@ -215,7 +241,7 @@ func newPair(runs raw.Pair, run raw.Run) (*pair, error) {
 // the oracle about them.
 func (p *pair) recompute() {
 	p99 := percentile(slices.Clone(p.latency.control), 99)
-	all := oracle.New(p.fleet, p.timeline, time.Duration(p99)*time.Microsecond)
+	p.oracle = oracle.New(p.fleet, p.timeline, time.Duration(p99)*time.Microsecond)
 	p.facts, p.seconds = make([]fact, len(p.arrivals)), make([]second, seconds(p.fleet.Scenario))
 	verified := make([]purity, len(p.seconds))
 	inParallel(len(p.seconds), func(n int) {
@@ -226,7 +252,7 @@ func (p *pair) recompute() {
 			r := p.trace.Request(p.arrivals[i].id, p.arrivals[i].at)
 			values := p.trace.TrueValues(&r)
 			requests[i-in.from] = oracle.Request{At: r.At, Deadline: r.Deadline, Client: r.Client, Shard: r.Shard, Size: r.Size, Values: values}
-			f := fact{shard: uint16(r.Shard), segment: uint8(r.Segment), zone: uint8(p.fleet.ClientZone(r.Client)), attempted: p.treated.rows[i].plan}
+			f := fact{size: float32(r.Size), shard: uint16(r.Shard), segment: uint8(r.Segment), zone: uint8(p.fleet.ClientZone(r.Client)), attempted: p.treated.rows[i].plan}
 			f.delivered = verified[n].verify(&r, &p.control.rows[i], &p.treated.rows[i], &p.run, &p.fleet.Scenario.Service)
 			if f.delivered != scenario.Baseline {
 				p.seconds[n].owed += r.Size * p.trueCost(f.delivered, r.At)
@@ -236,7 +262,9 @@ func (p *pair) recompute() {
 			}
 			p.facts[i] = f
 		}
-		p.keepSolution(n, all.Solve(from, requests, p.othersIn(from)), requests, p.facts[in.from:in.to])
+		solution := p.oracle.Solve(from, requests, p.othersIn(from))
+		p.keepSolution(n, solution, requests, p.facts[in.from:in.to])
+		p.regret(&p.seconds[n], &solution, requests, in)
 	})
 	for _, v := range verified {
 		p.purity.add(v)

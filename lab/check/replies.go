@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -35,6 +36,8 @@ type reply struct {
 	took, lastPart micros
 	diverted       int32
 	plan           scenario.Plan
+	// reason is a position in replies.reasonNames.
+	reason uint8
 	// answered is set if a reply or an error came within the timeout.
 	seen, answered bool
 	// enhanced and baseline say what the label was. Both are false after a failure.
@@ -55,6 +58,8 @@ type replies struct {
 	reasons [scenario.NumPlans]map[string]int
 	// untried counts, by reason and second, the requests that attempted nothing.
 	untried map[string][]int
+	// reasonNames starts with the name for a request that failed, and then that for one that gave no reason.
+	reasonNames []string
 }
 
 // sample counts offences and describes the first.
@@ -76,7 +81,7 @@ func (s *sample) add(other sample) {
 func (p *pair) readReplies(rows raw.Rows[raw.Request], arm raw.Arm) (*replies, error) {
 	s := p.fleet.Scenario
 	timeout, warm := s.Service.TimeoutMs.Duration(), s.WarmupS.Duration()
-	rs := &replies{rows: make([]reply, len(p.arrivals)), hosts: map[int]raw.Hosts{}, untried: map[string][]int{}}
+	rs := &replies{rows: make([]reply, len(p.arrivals)), hosts: map[int]raw.Hosts{}, untried: map[string][]int{}, reasonNames: []string{"failure", "unexplained"}}
 	keepHosts := p.realFleet() && len(p.groupsInUse()) > 0
 	counts := [scenario.NumPlans]map[string]*int{{}, {}, {}, {}}
 	var foreign sample
@@ -98,7 +103,7 @@ func (p *pair) readReplies(rows raw.Rows[raw.Request], arm raw.Arm) (*replies, e
 			rs.failures.note("request %d at %.1f s failed with %.120q", row.ID, row.Scheduled.Seconds(), row.Status)
 		default:
 			r.took, r.digest, r.enhanced, r.baseline = toMicros(row.Latency), row.Digest, row.Label == raw.Enhanced, row.Label == raw.Baseline
-			r.hasParts, r.lastPart = row.Parts > 0, toMicros(row.LastPart)
+			r.hasParts, r.lastPart, r.reason = row.Parts > 0, toMicros(row.LastPart), rs.number(row.Reason)
 		}
 		if rs.rows[i] = r; r.enhanced && row.Parts > s.Service.MaxParallelParts {
 			rs.overSplit++
@@ -140,6 +145,19 @@ func (p *pair) readReplies(rows raw.Rows[raw.Request], arm raw.Arm) (*replies, e
 		}
 	}
 	return rs, nil
+}
+
+// number is a reason's position in reasonNames.
+func (rs *replies) number(reason string) uint8 {
+	i := slices.Index(rs.reasonNames, reason)
+	switch {
+	case i >= 0:
+		return uint8(i)
+	case reason == "" || len(rs.reasonNames) == math.MaxUint8:
+		return 1
+	}
+	rs.reasonNames = append(rs.reasonNames, strings.Clone(reason))
+	return uint8(len(rs.reasonNames) - 1)
 }
 
 func (rs *replies) latencies() []micros {

@@ -67,7 +67,7 @@ func (p *pair) markLatencies() {
 		}
 	}
 	if p.run.Interleaved {
-		p.means = l.interleave(p.wholeSeconds())
+		p.means, p.moreFailures = l.interleave(p.wholeSeconds()), l.failuresByCouple(p.wholeSeconds())
 	}
 	l.windows = p.windows()
 	inParallel(len(l.windows), func(w int) {

@@ -112,7 +112,11 @@ func (p *pair) use(w *raw.Work, i int) bool {
 // to its resource.
 func (p *pair) charge(w *raw.Work, i int, watched []watchedGroup) {
 	host, delivered := &p.fleet.Hosts[w.Host], false
-	done := w.CPU.Seconds() * p.timeline.Speed(host, w.Start)
+	speed := p.timeline.Speed(host, w.Start)
+	done := w.CPU.Seconds() * speed
+	if p.idle.charge(w, speed); p.run.Mode != raw.Timed {
+		p.treatedClocks.charge(w)
+	}
 	if i < 0 {
 		p.strays = append(p.strays, *w)
 	} else {

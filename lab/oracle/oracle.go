@@ -39,6 +39,12 @@ type Solution struct {
 	Shares []Shares
 	// Resources are numbered as by ResourcesOf.
 	Resources []Use
+	// Cap is the second's share of the cap, and CapPrice what one more unit of it would add to Value.
+	Cap, CapPrice float64
+
+	program *program
+	// prices prove Value, and are by the program's limits.
+	prices []float64
 }
 
 // Use is one resource in one second, in core-seconds at speed 1.
@@ -49,6 +55,9 @@ type Use struct {
 	Baseline, Extra float64
 	// Spare is what is left for extra work within the operator's budget.
 	Spare float64
+	// Limit is the part of Spare that plans can use, which is less if they also read a fuller shard.
+	// Price is what one more core-second would add to the value.
+	Limit, Price float64
 }
 
 // Oracle is the oracle of one pair. It is safe for concurrent use.
@@ -75,6 +84,9 @@ func New(f *scenario.Fleet, timeline scenario.Timeline, controlP99 time.Duration
 	}
 	return o
 }
+
+// Longest is the longest critical path that a plan may have, whatever the deadline.
+func (o *Oracle) Longest() time.Duration { return o.longest }
 
 // Solve allocates the requests scheduled in the second that starts at from.
 // others are other services' requests in that second, which only take capacity.
@@ -105,12 +117,15 @@ func (o *Oracle) Solve(from time.Duration, requests, others []Request) Solution 
 		b := &p.blocks[o.fleet.ClientZone(r.Client)*blocksPerZone+r.Shard%blocksPerZone]
 		b.items = append(b.items, it)
 	}
-	solution := Solution{Shares: make([]Shares, len(requests)), Resources: supply.uses}
+	solution := Solution{Shares: make([]Shares, len(requests)), Resources: supply.uses, program: p}
 	for row, used := range p.solve(&solution) {
 		for i := range limited[row] {
-			limited[row][i].Extra = used / float64(len(limited[row]))
+			u, among := &limited[row][i], float64(len(limited[row]))
+			u.Extra, u.Limit, u.Price = used/among, p.limits[row]/among, solution.prices[row]
 		}
 	}
+	capRow := p.blocks[0].rows[deepCap]
+	solution.Cap, solution.CapPrice = p.limits[capRow], solution.prices[capRow]
 	return solution
 }
 

@@ -103,6 +103,9 @@ func (p *program) solve(into *Solution) (used []float64) {
 			offers = append(offers, o)
 			master.add(o.value, p.column(&o))
 		}
+		if bound < upper {
+			into.prices = slices.Clone(prices)
+		}
 		if upper, lower = min(upper, bound), master.optimize(); upper-lower <= tolerance*upper {
 			break
 		}

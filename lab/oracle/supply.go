@@ -76,13 +76,7 @@ func (o *Oracle) supply(from, to time.Duration, requests, others []Request) supp
 	for r := range s.fastest {
 		s.fastest[r] = crawl
 	}
-	var near scenario.Timeline
-	for _, e := range o.timeline {
-		if e.Start < to && (e.End > from || e.Cold != nil) {
-			near = append(near, e)
-		}
-	}
-	step := sampleStep
+	near, step := o.near(from, to), sampleStep
 	if len(near) == 0 {
 		step = to - from
 	}
@@ -114,6 +108,16 @@ func (o *Oracle) supply(from, to time.Duration, requests, others []Request) supp
 		}
 	}
 	return s
+}
+
+// near is the occurrences that may bear on hosts between two times.
+func (o *Oracle) near(from, to time.Duration) (near scenario.Timeline) {
+	for _, e := range o.timeline {
+		if e.Start < to && (e.End > from || e.Cold != nil) {
+			near = append(near, e)
+		}
+	}
+	return near
 }
 
 // addDemand books work that must be done. The costs are for a request of size 1.

@@ -83,8 +83,12 @@ func (t RoundTrip) String() string {
 
 // String gives every cost in a line.
 func (c Cost) String() string {
-	text := fmt.Sprintf("front ends' CPU %s times the control's; control plane %s cores; extra messages at a front end: %s a request",
-		Show("%.2f", c.FrontEndCPURatio), Show("%.2f", c.ControlPlaneCores), Show("%.1f", c.FrontEndMessagesPerRequest))
+	text := fmt.Sprintf("%s cores added to deliver %s", Show("%.2f", c.AddedCores), Show("%.2f", c.DeliveredCores))
+	if by := c.AddedBy; by != nil {
+		text += fmt.Sprintf(" (servers %.2f, front ends %.2f, sidecars %.2f, gates %.2f)", by.Servers, by.FrontEnds, by.Sidecars, by.Gates)
+	}
+	text += fmt.Sprintf("; front ends' CPU %s times the control's; extra messages at a front end: %s a request",
+		Show("%.2f", c.FrontEndCPURatio), Show("%.1f", c.FrontEndMessagesPerRequest))
 	for _, plan := range slices.Sorted(maps.Keys(c.FrontEndMessages)) {
 		text += fmt.Sprintf(", %s a %s reply", Show("%.1f", c.FrontEndMessages[plan]), plan)
 	}

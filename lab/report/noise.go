@@ -25,6 +25,29 @@ func (g InterleavedGate) String() string {
 	return text
 }
 
+// InterleavedFailures sets the failures of an interleaved run's on seconds beside those of its off seconds.
+type InterleavedFailures struct {
+	On  int `json:"on"`
+	Off int `json:"off"`
+	// Of the Couples of adjacent slices, MoreOn had more failures with extra work on, and MoreOff fewer.
+	Couples int `json:"couples"`
+	MoreOn  int `json:"more_on"`
+	MoreOff int `json:"more_off"`
+	// Chance is that of as many MoreOn if extra work made no difference. Worse says that it is at most 2%.
+	Chance Number `json:"p"`
+	Worse  bool   `json:"worse"`
+}
+
+// String gives the counts and the test.
+func (f *InterleavedFailures) String() string {
+	finding := "no more on than off"
+	if f.Worse {
+		finding = "MORE on than off"
+	}
+	return fmt.Sprintf("%s in on seconds and %s in off seconds; of %s of slices, %d had more on and %d more off (p = %.3f): %s",
+		Count(f.On), Count(f.Off), plural(f.Couples, "couple"), f.MoreOn, f.MoreOff, float64(f.Chance), finding)
+}
+
 func showInterval(n Number, interval [2]Number) string {
 	return fmt.Sprintf("%s [%s, %s]", Show("%.3f", n), Show("%.3f", interval[0]), Show("%.3f", interval[1]))
 }

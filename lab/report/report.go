@@ -125,6 +125,11 @@ type Report struct {
 	WastedShare            Number        `json:"wasted_share"`
 	Plans                  []PlanUse     `json:"plans"`
 	Resources              []ResourceUse `json:"resources"`
+	// Losses is nil in an interleaved run.
+	Losses Losses `json:"losses"`
+	// IdleWhileRefusing is the share of requests that got no plan while idle cores could have finished one in time.
+	IdleWhileRefusing Number    `json:"idle_while_refusing"`
+	Refusals          []Refusal `json:"refusals,omitempty"`
 	// PaidShare is the CPU that workers logged for enhanced replies, on hosts that may
 	// run those stages, over the replies' true cost. It counts from the start.
 	PaidShare Number `json:"paid_share"`
@@ -175,6 +180,18 @@ type Cost struct {
 	// These are the shares of extra work's payload bytes that left a zone, and that passed through a relay.
 	CrossZoneShare  Number `json:"cross_zone_share"`
 	RelayBytesShare Number `json:"relay_bytes_share"`
+	// AddedCores is all the CPU that Ebb adds outside the plans' own work, and DeliveredCores the work that reached replies.
+	AddedCores     Number      `json:"added_cores"`
+	AddedBy        *AddedCores `json:"added_cores_by,omitempty"`
+	DeliveredCores Number      `json:"delivered_cores"`
+}
+
+// AddedCores is Cost.AddedCores by kind of process. Servers and sidecars count whole, and the others by what they use beyond the control's.
+type AddedCores struct {
+	Servers   Number `json:"servers"`
+	FrontEnds Number `json:"front_ends"`
+	Sidecars  Number `json:"sidecars"`
+	Gates     Number `json:"gates"`
 }
 
 // Failures counts errors, timeouts and missing replies.
@@ -193,6 +210,8 @@ type Failures struct {
 	// Overdue are those in hand that were over 5 ms older than 1.10 times the control's p99.
 	ControlOverdue int `json:"control_overdue"`
 	TreatedOverdue int `json:"treated_overdue"`
+	// Interleaved is nil unless the run is.
+	Interleaved *InterleavedFailures `json:"interleaved,omitempty"`
 }
 
 // LatencyDetails is what lies behind the latency gate.

@@ -27,6 +27,9 @@ func (r *Report) WriteText(w io.Writer) error {
 	for _, g := range l.Interleaved {
 		row("interleaved", g.String()+": "+words(g.Status))
 	}
+	if f := r.Failures.Interleaved; f != nil {
+		row("failures", f.String())
+	}
 	if n := r.Noise; n != nil {
 		row("noise", n.String())
 		for _, c := range n.Conditions {
@@ -65,6 +68,8 @@ func (r *Report) showHarvest() string {
 
 func (r *Report) writeHarvest(row func(...string)) {
 	row("harvest", fmt.Sprintf("%s; coverage %s; wasted extra CPU %s", r.showHarvest(), percent(r.Coverage), percent(r.WastedShare)))
+	row("losses", r.Losses.String())
+	row("idle, refused", r.showRefusals())
 	row("cost", r.Cost.String())
 	if r.ShedMs.Known() || r.RecoverS.Known() || r.DecayS.Known() {
 		row("events", fmt.Sprintf("shed %s; recover %s; decay %s", Show("%.1f ms", r.ShedMs), Show("%.1f s", r.RecoverS), Show("%.2f s", r.DecayS)))

@@ -22,6 +22,8 @@ type cores struct {
 	free []int
 	// Up to the last tally, the process had run for ran, of which forPlans, and had lost stolen to neighbors and pauses.
 	ran, forPlans, stolen time.Duration
+	// besides is what messages have cost on cores that were idle.
+	besides time.Duration
 }
 
 // task is one call's time on a core.
@@ -112,6 +114,8 @@ func (c *cores) charge() {
 	if len(c.running) >= c.count {
 		t := c.running[0]
 		t.doneAt = c.neighbor.after(t.core, t.doneAt, c.proc.net.messageCost())
+	} else {
+		c.besides += c.proc.net.messageCost()
 	}
 }
 
@@ -123,6 +127,7 @@ func (c *cores) receive(message pending) {
 	case len(c.running) < c.count:
 		wakes := c.neighbor.after(c.free[len(c.free)-1], now, 0)
 		if wakes == now {
+			c.charge()
 			message.do()
 			return
 		}

@@ -15,7 +15,7 @@ type costRows struct {
 	roundTrips *rows[raw.RoundTrip]
 }
 
-// sampleCosts records what the rig would of front ends and servers. No loop may be running.
+// sampleCosts records what the rig would of front ends, hosts and servers. No loop may be running.
 func (w *world) sampleCosts() {
 	at := w.now.Sub(origin)
 	if at < 0 || at%raw.TrafficStep != 0 || at > w.Scenario.DurationS.Duration() {
@@ -37,6 +37,13 @@ func (w *world) sampleCosts() {
 		sample(fmt.Sprint("clients-", i), cpu)
 		first := w.clients[c.spec.Clients[0]]
 		w.costRows.roundTrips.add(raw.RoundTrip{At: at, Took: first.hop(first.node) + first.hop(first.node)})
+	}
+	for _, n := range w.hosts {
+		if c := n.host.cores; !n.host.dead {
+			n.countFrozen()
+			c.tallyAll()
+			sample(n.name, c.ran+c.besides)
+		}
 	}
 	server := func(n *node, messages int) { sample(n.name, time.Duration(n.messages+messages)*serverMessageCost) }
 	for _, m := range slices.Concat(w.control.raft.members, w.control.ledger.members) {
