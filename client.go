@@ -33,13 +33,16 @@ func New(cfg Config) (*Client, error) {
 	if err := cmp.Or(cfg.Transport.Load(), directory.CheckZone(cfg.Zone), directory.CheckService(cfg.Service)); err != nil {
 		return nil, fmt.Errorf("ebb: %w", err)
 	}
+	if cfg.MaxHeld < 0 {
+		return nil, errors.New("ebb: MaxHeld, or EBB_MAX_HELD, must be a whole number of replies, or 0 to state none")
+	}
 	for _, addr := range cfg.Relays {
 		if _, _, err := net.SplitHostPort(addr); err != nil {
 			return nil, fmt.Errorf("ebb: Relays: %w", err)
 		}
 	}
 	return &Client{client.Start(client.Config{
-		Relays: cfg.Relays, Transport: cfg.Transport, Cell: cfg.Cell, Zone: cfg.Zone, Service: cfg.Service, Off: cfg.Off,
+		Relays: cfg.Relays, Transport: cfg.Transport, Cell: cfg.Cell, Zone: cfg.Zone, Service: cfg.Service, Off: cfg.Off, MaxHeld: cfg.MaxHeld,
 		Hooks:  lanewire.Hooks{Interceptors: cfg.Interceptors, Stats: cfg.StatsHandlers},
 		Logger: cfg.Logger, OnGate: cfg.OnGate, Seed: cfg.Seed, Script: cfg.Script,
 	})}, nil

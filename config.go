@@ -1,8 +1,10 @@
 package ebb
 
 import (
+	"cmp"
 	"log/slog"
 	"os"
+	"strconv"
 	"strings"
 
 	"google.golang.org/grpc"
@@ -25,6 +27,9 @@ type Config struct {
 	Service string
 	// Off starts the client with its local switch off; see Client.SetOff.
 	Off bool
+	// MaxHeld is how many replies may wait for their plans at once. State it if the process has that many workers, connections
+	// and places under its limits beyond what baseline needs at its peak. With zero, Ebb holds only what it can see to be safe.
+	MaxHeld int
 
 	// Interceptors, outermost first, and StatsHandlers apply to the gRPC calls of Stage, Chain and
 	// Forward, as those of a grpc.ClientConn would. OpenTelemetry's otelgrpc is a stats handler.
@@ -43,8 +48,12 @@ type Config struct {
 }
 
 // FromEnv reads EBB_RELAYS (addresses, separated by commas), EBB_CELL, EBB_ZONE, EBB_SERVICE, EBB_CERTS,
-// EBB_INSECURE and EBB_OFF. Any EBB_OFF but "", "0" and "false" turns extra work off.
+// EBB_INSECURE, EBB_MAX_HELD and EBB_OFF. Any EBB_OFF but "", "0" and "false" turns extra work off.
 func FromEnv() Config {
+	maxHeld, err := strconv.Atoi(cmp.Or(strings.TrimSpace(os.Getenv("EBB_MAX_HELD")), "0"))
+	if err != nil {
+		maxHeld = -1 // which New refuses
+	}
 	off := strings.ToLower(os.Getenv("EBB_OFF"))
 	return Config{
 		Relays:    strings.Fields(strings.ReplaceAll(os.Getenv("EBB_RELAYS"), ",", " ")),
@@ -52,6 +61,7 @@ func FromEnv() Config {
 		Cell:      os.Getenv("EBB_CELL"),
 		Zone:      os.Getenv("EBB_ZONE"),
 		Service:   os.Getenv("EBB_SERVICE"),
+		MaxHeld:   maxHeld,
 		Off:       off != "" && off != "0" && off != "false",
 	}
 }

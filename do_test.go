@@ -232,6 +232,19 @@ func TestFromEnv(t *testing.T) {
 	}
 }
 
+func TestMaxHeldIsReadFromTheEnvironment(t *testing.T) {
+	t.Setenv("EBB_MAX_HELD", " 12\n")
+	if cfg := ebb.FromEnv(); cfg.MaxHeld != 12 {
+		t.Errorf("got %+v", cfg)
+	}
+	for _, bad := range []string{"many", "-1", "1.5"} {
+		t.Setenv("EBB_MAX_HELD", bad)
+		if _, err := ebb.New(ebb.FromEnv()); err == nil || !strings.Contains(err.Error(), "EBB_MAX_HELD") {
+			t.Errorf("%q: got %v", bad, err)
+		}
+	}
+}
+
 func TestACallMadeAfterThePlanHasReturnedFailsThePlan(t *testing.T) {
 	called := make(chan struct{})
 	res, err := ebb.Do(t.Context(), ebbtest.Enhanced(t, "better", slowStages{}), ebb.Request{},

@@ -51,10 +51,15 @@ func (r *rival) Enter(now, _ mono.Time, _ string, _ room.Signs) (seat room.Seat,
 	return seat, end
 }
 
-func (r *rival) Leave(now mono.Time, _ *room.Seat, _ time.Duration) {
+func (r *rival) Leave(now mono.Time, _ *room.Seat, _ time.Duration) bool {
 	r.advance(now)
 	r.open--
+	return false
 }
+
+func (r *rival) Rested(room.Place, time.Duration) {}
+
+func (r *rival) Deserted(mono.Time, room.Place, room.Departure) {}
 
 func (r *rival) Ahead(room.Place) {}
 
@@ -92,8 +97,8 @@ func main() {
 		{PerSecond: 270, Processes: 8, Places: 1},
 		{PerSecond: 100, Processes: 1, Places: 1000, Plan: 300 * time.Millisecond},
 		{PerSecond: 100, Processes: 1, Places: 14, Sheds: true, Plan: 300 * time.Millisecond},
-		{PerSecond: 80, Processes: 1, Places: 8, Unseen: 40 * time.Millisecond},
-		{PerSecond: 100, Processes: 1, Places: 24, Unseen: 130 * time.Millisecond, Plan: 150 * time.Millisecond},
+		{PerSecond: 80, Processes: 1, Places: 8, Contexts: true, After: 40 * time.Millisecond},
+		{PerSecond: 100, Processes: 1, Places: 24, Contexts: true, After: 130 * time.Millisecond, Plan: 150 * time.Millisecond},
 	} {
 		plan := cmp.Or(s.Plan, 50*time.Millisecond)
 		s.Plan = 0

@@ -22,9 +22,10 @@ type frontCmd struct {
 	Routes  []string `name:"route" required:"" sep:"none" placeholder:"ROUTE" help:"A unary request that may get a plan: '[METHOD] PATH plan=NAME pool=POOL [path=PATH] [endpoint=NAME]'. Repeat it for more."`
 	Relays  addrList `name:"relay" env:"EBB_RELAYS" default:"127.0.0.1:7410" placeholder:"ADDR" help:"Relays, separated by commas (default ${default})."`
 
-	Listen string        `default:"127.0.0.1:7430" placeholder:"ADDR" help:"Address for the model client. It is plain text on loopback, with --certs too (default ${default})."`
-	HTTP   string        `default:"127.0.0.1:7482" placeholder:"ADDR" help:"Address for probes, metrics and local calls (default ${default})."`
-	Drain  time.Duration `default:"60s" help:"The longest that requests are still served after SIGTERM (default ${default})."`
+	Listen  string        `default:"127.0.0.1:7430" placeholder:"ADDR" help:"Address for the model client. It is plain text on loopback, with --certs too (default ${default})."`
+	HTTP    string        `default:"127.0.0.1:7482" placeholder:"ADDR" help:"Address for probes, metrics and local calls (default ${default})."`
+	Drain   time.Duration `default:"60s" help:"The longest that requests are still served after SIGTERM (default ${default})."`
+	MaxHeld int           `env:"EBB_MAX_HELD" placeholder:"N" help:"How many answers the model client has room to wait for, beyond what baseline needs. By default the front holds only what is seen to be safe."`
 	securityFlags
 }
 
@@ -48,7 +49,7 @@ func (c *frontCmd) Run(ctx context.Context, out *console) error {
 	if reachesItself(l, backend.Host) {
 		return badInput(fmt.Errorf("--backend %s is the front's own address", c.Backend))
 	}
-	s := sidecar{securityFlags: c.securityFlags, relays: c.Relays, http: c.HTTP, drainFor: c.Drain, callers: "model client", listener: l}
+	s := sidecar{securityFlags: c.securityFlags, relays: c.Relays, http: c.HTTP, drainFor: c.Drain, maxHeld: c.MaxHeld, callers: "model client", listener: l}
 	return s.run(ctx, out, func(client *ebb.Client) sidecarService {
 		f := front.New(front.Config{Backend: backend.Host, Transport: c.transport(), Routes: routes, Client: client, Logger: slog.Default()})
 		return sidecarService{

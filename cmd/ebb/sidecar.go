@@ -22,6 +22,7 @@ type sidecar struct {
 	relays   addrList
 	http     string
 	drainFor time.Duration
+	maxHeld  int
 	// callers says who connects to listener.
 	callers  string
 	listener net.Listener
@@ -41,6 +42,7 @@ type frontAddrs struct {
 func (s sidecar) run(ctx context.Context, out *console, start func(*ebb.Client) sidecarService) error {
 	cfg := ebb.FromEnv()
 	cfg.Relays, cfg.Transport = strings.Fields(strings.Join(s.relays, " ")), s.transport()
+	cfg.MaxHeld = s.maxHeld
 	client, err := ebb.New(cfg)
 	if err != nil {
 		return badInput(err)

@@ -35,6 +35,7 @@ type labSimCmd struct {
 
 	Null              bool           `group:"Variants" help:"Run control against control."`
 	NoDetection       bool           `group:"Variants" help:"Switch off the detection of dead and stalled gates."`
+	MaxHeld           uint16         `group:"Variants" placeholder:"N" help:"Have each client state room for so many held replies."`
 	NoQuietPeriods    bool           `group:"Variants" aliases:"no-spells" help:"Have no quiet periods and no safe start, so that harm outside the gates goes unseen."`
 	FormCells         bool           `group:"Variants" help:"Have no process name its cell, so that Ebb forms them."`
 	ClientMessageCost *time.Duration `group:"Variants" placeholder:"100us" help:"How long each message holds the core that clients share (default: as on the standard rig)."`
@@ -93,7 +94,7 @@ func (c *labSimCmd) options(name string) (o sim.Options, err error) {
 	o = sim.Options{
 		Shape: c.shape(),
 		Out:   c.Out, Pairs: c.Pairs, ExactPairs: c.NoMore, Null: c.Null, Interleave: c.Interleave, NoDetection: c.NoDetection,
-		NoQuietPeriods: c.NoQuietPeriods, FormCells: c.FormCells, ClientMessageCost: c.ClientMessageCost, RoundTrip: scenario.RoundTrip(c.RoundTrip),
+		NoQuietPeriods: c.NoQuietPeriods, FormCells: c.FormCells, MaxHeld: int(c.MaxHeld), ClientMessageCost: c.ClientMessageCost, RoundTrip: scenario.RoundTrip(c.RoundTrip),
 	}
 	if err := o.RoundTrip.Validate(); err != nil {
 		return o, err

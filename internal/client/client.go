@@ -4,6 +4,7 @@ package client
 
 import (
 	"cmp"
+	"context"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -29,6 +30,7 @@ type Config struct {
 	Cell, Zone string
 	Service    string
 	Off        bool
+	MaxHeld    int
 	Hooks      lanewire.Hooks
 	Logger     *slog.Logger
 	OnGate     func(addr string, usable bool)
@@ -57,6 +59,8 @@ type Client struct {
 	// failures counts plans that failed. panics rations the log, and includes plans that were already given up.
 	failures, panics failure.Tally
 	off              atomic.Bool
+	closed           context.Context
+	close            context.CancelFunc
 }
 
 // Start returns a client at once; it connects in the background.
@@ -67,6 +71,8 @@ func Start(cfg Config) *Client {
 		chooser: choose.NewChooser(seed), meter: meter.NewClient(seed),
 	}
 	c.off.Store(cfg.Off)
+	c.closed, c.close = context.WithCancel(context.Background())
+	c.room.SetMaxHeld(cfg.MaxHeld)
 	pulse.Observe(thisProcess.Stalled)
 	c.caller = lanewire.NewCaller(lanewire.ExtraTarget, cfg.Transport.CertDir != "", cfg.Hooks)
 	c.route = newRoute(c, cfg.Transport, seed)
@@ -114,6 +120,7 @@ func (c *Client) Session() *peer.Client { return c.session }
 // Close stops extra work and releases the connections.
 func (c *Client) Close() {
 	c.off.Store(true)
+	c.close()
 	c.route.close()
 	c.session.Close()
 	c.caller.Close()

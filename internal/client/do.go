@@ -38,17 +38,26 @@ func Do[T any](ctx context.Context, c *Client, in choose.Input, arrived time.Tim
 	in.Barred = c.script.Barred != nil && c.script.Barred(ctx)
 	remote, _ := ctx.(*Remote)
 	process := remote.process()
-	var seat room.Seat
+	seat := visit{client: c}
 	var reply Reply
+	var d choose.Decision
 	if remote != nil {
-		seat = remote.Seat
+		seat.Seat = remote.Seat
+		seat.Tell(&in)
 	} else {
-		seat = c.room.Enter(now, start, in.MeasuredAs(), signsOf(ctx, in.User, arrived))
-		defer func() { c.room.Leave(mono.Quick(), &seat, reply.Held) }()
+		seat.begin(ctx, &in, now, start, arrived, c.script.Decide == nil)
+		defer func() { seat.end(ctx, reply.Held, d.Cutoff > 0 || d.Terms != nil) }()
 	}
-	seat.Tell(&in)
-	d := c.decide(now, &in, process)
+	d = c.decide(now, &in, process)
 	place.VetTime(&d, now.Sub(start))
+	if remote == nil && (d.Plan != nil || d.Book != nil || d.Reason == choose.Crowded) {
+		if c.room.want(now); !seat.seated { // The room may have other ideas.
+			c.room.passed()
+			seat.begin(ctx, &in, now, start, arrived, false)
+			d = c.decide(now, &in, process)
+			place.VetTime(&d, now.Sub(start))
+		}
+	}
 	if c.script.Decided != nil {
 		c.script.Decided(ctx, d.Cutoff)
 	}
@@ -71,6 +80,11 @@ func Do[T any](ctx context.Context, c *Client, in choose.Input, arrived time.Tim
 		extra.awaitRemote(remote)
 	}
 	baselineDone := mono.Quick()
+	if err != nil {
+		seat.check(ctx, baselineDone, room.EndedBaseline)
+	} else {
+		seat.check(ctx, baselineDone, room.DuringBaseline)
+	}
 	c.meterCores(baselineDone, d.Terms, &in, process)
 	replied, ending := baselineDone, d.Reason
 	if extra != nil {
@@ -80,6 +94,7 @@ func Do[T any](ctx context.Context, c *Client, in choose.Input, arrived time.Tim
 			res.Value, res.Version = *extra.value, extra.attempt.versions.Name()
 		}
 		replied, res.Err = mono.Quick(), failure.Contained(res.Err)
+		seat.check(ctx, replied, room.DuringHold)
 		d, ending, res.Plan = extra.account(ending)
 		d.Assignment.Served = res.Version
 	}

@@ -32,7 +32,8 @@ type cell struct {
 	replies    replies
 	terms      termsCache
 	// store is what every call to a feature host queries, and no gate owns.
-	store machine
+	store   machine
+	maxHeld int // for each client
 
 	stream  *trace.Stream
 	nextID  uint64
@@ -83,7 +84,7 @@ func (w *world) newCell(index int, l *loop) *cell {
 	if !w.formsCells() {
 		c.name = fmt.Sprint("cell-", index)
 	}
-	c.store.perMessage = w.StoreCost
+	c.store.perMessage, c.maxHeld = w.StoreCost, w.MaxHeld
 	others := slices.DeleteFunc(slices.Concat(w.fleet.OtherClients...), func(client int) bool { return w.fleet.ClientCell(client) != index })
 	c.stream = w.trace.Stream(append(others, c.spec.Clients...))
 	c.arrival = c.arrive

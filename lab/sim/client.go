@@ -44,7 +44,7 @@ type client struct {
 func (n *clientNode) bootClient(p *process) {
 	seed := p.rand.Uint64()
 	c := &client{process: p, cell: n.cell, number: n.number, chooser: choose.NewChooser(seed), meter: meter.NewClient(seed)}
-	n.client = c
+	n.client, c.room.MaxHeld = c, n.cell.maxHeld
 	p.idle = func() bool { return c.requests == 0 }
 	p.onDeath, p.onThaw = c.noteHeld, func() { c.pulse.thawed(c.frozen.since, c.now) }
 	c.outbox = outbox{client: c, source: seed}

@@ -49,6 +49,8 @@ type Options struct {
 	ClientMessageCost *time.Duration
 	// StoreCost is how long each call to a feature host, baseline's or a plan's, holds up a store that a cell's hosts share.
 	StoreCost time.Duration
+	// MaxHeld is the room for held replies that each client states, as in ebb.Config.
+	MaxHeld int
 	// RoundTrip is added to every link between two nodes.
 	RoundTrip scenario.RoundTrip
 	// NoQuietPeriods keeps the leader from testing the front ends, by quiet periods or as plans grow.
@@ -150,6 +152,9 @@ func (o *Options) notes(f *scenario.Fleet) []string {
 	}
 	if o.ClientMessageCost != nil {
 		notes = append(notes, fmt.Sprintf("Clients share machines, %d to each, on which a message takes %v.", clientsPerMachine, *o.ClientMessageCost))
+	}
+	if o.MaxHeld > 0 {
+		notes = append(notes, fmt.Sprintf("Each client states room for %d held replies.", o.MaxHeld))
 	}
 	if o.FormCells {
 		notes = append(notes, "No process names its cell, so Ebb forms them.")

@@ -36,6 +36,8 @@ type Agent struct {
 	Traces trace.TracerProvider
 	// Cluster, if set likewise, refuses outcomes that are meant for another.
 	Cluster identity.ID
+	// MaxHeld, if set likewise, is each process's room for held replies, as in ebb.Config.
+	MaxHeld int
 
 	client *ebb.Client
 	log    *slog.Logger

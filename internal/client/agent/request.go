@@ -195,4 +195,11 @@ func (s *session) finish(id int64, in *reader) {
 	if r.hold.Cutoff > 0 {
 		s.process.Stalled(left, min(reply.Held, reply.Took+reply.Held-r.hold.Cutoff))
 	}
+	switch {
+	case reply.BaselineFailed:
+		s.process.Room.Deserted(left, r.seat.Place, room.EndedBaseline)
+	// A reply that left before any frame had come has no token number either, but it waited no longer than its patience.
+	case tokenNumber == 0 && r.hold.Cutoff > 0 && reply.Held > 0 && reply.Took+reply.Held > 2*mostPatience:
+		s.process.Room.Deserted(left, r.seat.Place, room.DuringHold)
+	}
 }

@@ -37,6 +37,7 @@ type session struct {
 
 func newSession(a *Agent, conn net.Conn) *session {
 	s := &session{Agent: a, conn: conn, cpu: newInterpreter(&a.costs), requests: map[int64]*request{}, works: map[int64]*work{}, wake: wait.NewSignal()}
+	s.process.Room.SetMaxHeld(a.MaxHeld)
 	s.ctx, s.end = context.WithCancel(a.ctx)
 	return s
 }

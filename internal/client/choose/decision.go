@@ -51,6 +51,8 @@ type Input struct {
 	// Partial says that this is one of several calls that a request makes in a row. The earlier ones were held for HeldBefore.
 	Partial    bool
 	HeldBefore time.Duration
+	// RestSpread is by how much the work that follows the call may be longer than usual.
+	RestSpread time.Duration
 	// Stalls are the process's own, or nil.
 	Stalls *Stalls
 	// Has reports whether the caller can run a plan. Nil means all of them.

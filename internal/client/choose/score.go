@@ -148,6 +148,9 @@ func (c *Compiled) weigh(in *Input, cohort uint16, trim float64, rnd uint64, b *
 	if safe := b.endpoint.SafeCutoffUs; safe > 0 && trim > 0 {
 		b.cutoff = min(b.cutoff, time.Duration(float64(safe)*1e3*(1-trim)))
 	}
+	if b.endpoint.SafeCutoffUs > 0 && in.RestSpread > 0 {
+		b.cutoff = BeforeRest(b.cutoff, time.Duration(b.endpoint.MedianUs)*time.Microsecond, in.RestSpread)
+	}
 	if in.Deadline != 0 {
 		b.cutoff = min(b.cutoff, in.Deadline-deadlineMargin)
 	}

@@ -130,6 +130,12 @@ func passed(why error) verdict {
 // watch waits for baseline's answer to begin, and then for its end, for patience at most.
 type watch func(patience time.Duration) progress
 
+// releasable returns a context for race, and a way to end its hold that is not taken for its caller's leaving.
+func releasable(present context.Context) (_ context.Context, release context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(present)
+	return ctx, func() { cancel(client.ErrReleased) }
+}
+
 // race runs a whole call's plan beside baseline, which is already on its way. The end of ctx ends the hold.
 // While plans rest, it only measures the call.
 func (v *visitor) race(ctx context.Context, c *call, baseline watch, resting bool) verdict {

@@ -14,10 +14,11 @@ import (
 const longestSilence = 750 * time.Millisecond
 
 func (h *http2Pair) readyRace(s *stream) {
-	ctx, cancel := context.WithCancel(h.wanted)
-	s.state, s.news, s.cancel = racing, make(chan progress, 2), cancel // begun, and one ending
+	present, hangUp := context.WithCancel(h.wanted)
+	ctx, cancel := releasable(present)
+	s.state, s.news, s.hangUp, s.cancel = racing, make(chan progress, 2), hangUp, cancel // begun, and one ending
 	h.ready = append(h.ready, func() {
-		defer cancel()
+		defer hangUp()
 		v := h.race(ctx, s.call, watchNews(ctx, s.news), false)
 		h.act(func() { h.settle(s, v) })
 		s.call.recycle()

@@ -51,7 +51,7 @@ type exchange struct {
 
 func (x *exchange) serve() {
 	x.present, x.hangUp = context.WithCancel(context.Background())
-	x.patient, x.endHold = context.WithCancel(x.present)
+	x.patient, x.endHold = releasable(x.present)
 	x.due, x.makeDue = context.WithCancel(context.Background())
 	x.news, x.judged = make(chan progress, 2), make(chan struct{}) // begun, and one ending
 	if x.beginUpload(); x.call == nil {

@@ -26,10 +26,10 @@ type stream struct {
 	// heard is how far baseline's answer has come in a race, and news takes each change of it.
 	heard progress
 	news  chan progress
-	// cancel ends the race's plan and its hold.
-	cancel   context.CancelFunc
-	released bool
-	silence  *time.Timer // see limitSilence
+	// cancel ends the race's plan and its hold. So does hangUp, for a caller that has left.
+	hangUp, cancel context.CancelFunc
+	released       bool
+	silence        *time.Timer // see limitSilence
 	// held is the data that has come in the race, and advanced the window that the backend has had ahead of the caller's.
 	held, advanced int64
 	head           http.Header // baseline's
@@ -237,6 +237,7 @@ func (h *http2Pair) drop(s *stream) {
 // forget ends a stream, however far it had come.
 func (h *http2Pair) forget(s *stream) {
 	if s.state == racing {
+		s.hangUp()
 		s.report(failed)
 		s.release()
 	}

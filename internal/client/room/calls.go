@@ -115,6 +115,12 @@ func (c *calls) begin(now mono.Time, endpoint string, s Signs) Call {
 	return call
 }
 
+// endsItsContext reports whether a call that has ended is likely the last with a context that is one request's.
+func (c *calls) endsItsContext(call *Call) bool {
+	context := call.signs[byContext]
+	return context != sign{} && c.find(context).calls <= min(call.place.earlier+1, lastPlace) && c.followed[call.place] <= followedShare
+}
+
 func (c *calls) end(now mono.Time, call *Call, held time.Duration) {
 	if c.recent == nil {
 		*c = calls{map[sign]trace{}, map[sign]trace{}, map[place]float64{}}

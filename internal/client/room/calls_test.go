@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/base/knownbug"
 	"github.com/lanternfeed/ebb/internal/base/mono"
 )
 
@@ -46,17 +45,31 @@ func TestARequestsCallsAreToldOfEachOther(t *testing.T) {
 	}
 }
 
-// This is expected to fail: journal/bugs/bug-holds-add-up-across-calls.md.
-func TestAHoldBeforeOtherWorkIsBoundedToo(t *testing.T) {
-	var r Room
-	var seat Seat
-	for now := mono.Time(1); now < mono.Time(time.Minute); now = now.Add(40 * time.Millisecond) {
-		request := make(chan struct{})
-		seat, _ = r.Enter(now, now, "home", Signs{Context: request})
-		r.Leave(now.Add(20*time.Millisecond), &seat, 0)
-		close(request) // after as long again
+func TestOnlyARequestsOwnContextIsWatchedAfterItsLastCall(t *testing.T) {
+	servers := make(chan struct{})
+	for name, c := range map[string]struct {
+		context func() chan struct{}
+		want    [2]bool
+	}{
+		"its own":      {func() chan struct{} { return make(chan struct{}) }, [2]bool{false, true}},
+		"the server's": {func() chan struct{} { return servers }, [2]bool{}},
+		"none":         {func() chan struct{} { return nil }, [2]bool{}},
+	} {
+		var r Room
+		var now mono.Time
+		var got [2]bool
+		for range 2 * mostCalls {
+			signs := Signs{Context: c.context()}
+			for i := range got {
+				seat, _ := r.Enter(now, now, "home", signs)
+				now = now.Add(restsApart)
+				got[i] = r.Leave(now, &seat, 0)
+			}
+		}
+		if got != c.want {
+			t.Errorf("with %s, the calls watched are %v", name, got)
+		}
 	}
-	knownbug.Shows(t, !seat.Partial, "a call that other work follows may be held until its cutoff")
 }
 
 func TestAUsersCallsAreLinkedAcrossOtherWork(t *testing.T) {

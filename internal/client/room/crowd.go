@@ -12,6 +12,8 @@ const (
 	eraSpan, eraRequests = time.Minute, 1000
 	// A request's time before it entered is compared with at most mostEntries others.
 	mostEntries = 256
+	// The means that size the room rest on about so many requests.
+	steadyMean = 256
 )
 
 // crowd is the requests in progress that may be under one limit.
@@ -22,8 +24,11 @@ type crowd struct {
 	inside, whole peak
 	// outside is the mean number that have started and not entered.
 	outside float64
-	entries [mostEntries]entry
-	entered uint
+	// usual is the mean number of baselines that an arrival finds. work and rest are the mean times, in seconds, of a baseline and of what follows it.
+	usual, work, rest float64
+	left              uint
+	entries           [mostEntries]entry
+	entered           uint
 }
 
 type entry struct {
@@ -38,6 +43,7 @@ func (c *crowd) enter(now, start mono.Time) {
 	c.entered++
 	*c.latest(0) = entry{now, start, c.open - c.held - c.ended}
 	c.inside.note(now, c.latest(0).baselines)
+	c.usual += (float64(c.latest(0).baselines-1) - c.usual) / float64(min(c.entered, steadyMean))
 
 	// Requests are seen only as they enter, so those in progress are counted afterwards, as of the first entry since this one's start.
 	var since uint
@@ -55,10 +61,27 @@ func (c *crowd) enter(now, start mono.Time) {
 	c.outside += (float64(since) - c.outside) / remembered
 }
 
+func (c *crowd) leave(work, rest time.Duration) {
+	c.open--
+	c.left++
+	c.work += (work.Seconds() - c.work) / float64(min(c.left, steadyMean))
+	c.rest += (rest.Seconds() - c.rest) / float64(min(c.left, remembered))
+}
+
+// forRests is how many places must stay free for those who come while a reply that has made way does its rest.
+func (c *crowd) forRests() int {
+	if c.rest == 0 {
+		return 0
+	}
+	most, ratio := float64(c.inside.most()), c.rest/max(c.work, 1e-9)
+	room := c.usual + (most-c.usual)*usable(ratio) - math.Sqrt(most*min(2*ratio, 1))
+	return max(c.inside.room()-int(room), 0)
+}
+
 // spare is how many more requests may enter while replies are held.
 func (c *crowd) spare() int {
 	unseen := int(c.outside + 2*math.Sqrt(c.outside))
-	return max(min(c.inside.room(), max(c.whole.room(), c.inside.room())-unseen), 1) - (c.open - c.ended)
+	return max(min(c.inside.room(), max(c.whole.room(), c.inside.room())-unseen)-c.forRests(), 1) - (c.open - c.ended)
 }
 
 // peak is the most baselines that have been in progress at once, in this era and the one before.
@@ -75,7 +98,9 @@ func (p *peak) note(now mono.Time, baselines int) {
 	p.present = max(p.present, baselines)
 }
 
-func (p *peak) room() int { return roomUnder(max(p.present, p.former, 1)) }
+func (p *peak) most() int { return max(p.present, p.former, 1) }
+
+func (p *peak) room() int { return roomUnder(p.most()) }
 
 // roomUnder leaves places for requests that arrive together, before a reply can make way.
 func roomUnder(most int) int { return most - int(math.Sqrt(float64(most-1))) }

@@ -1,15 +1,19 @@
 // Package room decides which of a process's replies may be held for their plans. It does no I/O and reads no clock.
 //
 // A held reply keeps whatever its request took on the way in: a worker, a connection, or a place under a limit.
-// Ebb cannot see those, or the requests that queue or are refused for want of them. So it goes by what it can see:
+// Ebb cannot see those, or the requests that queue or are refused for want of them.
+// A service that states how many it has to spare gets that many holds. Otherwise Ebb goes by what it can see:
 //
 //   - Replies are held only while the requests in progress are fewer than baseline alone has lately reached.
 //     The process is known to take that many, so the next one gets in, and its arrival ends a hold. The same goes for each endpoint.
-//   - If no requests arrive while replies are held, they may be queueing outside, as for a worker that
+//     A reply that makes way first does the rest of its request, so the longer that takes, the more places stay free.
+//   - If no requests arrive while only held replies are in progress, they may be queueing outside, as for a worker that
 //     takes one at a time. Such a process holds replies for only a small share of its time.
 //
 // An endpoint that is allowed a slower p99 asks for more than that, and is bounded only by a limit that has been met.
 // journal/bugs/bug-held-replies-get-requests-shed.md has what each of the two does alone.
+//
+// The room also learns when an endpoint's callers give up, so that holds end before that.
 package room
 
 import (
@@ -39,24 +43,39 @@ const (
 
 // Room is one process's requests in progress. The zero value is ready. It is not safe for concurrent use.
 type Room struct {
+	// MaxHeld, unless zero, is how many places the service has for held replies, beside those that baseline needs. It is then the only bound.
+	MaxHeld int
+	// Unseated is how many requests are in progress that have not entered.
+	Unseated int
+
 	// A limit may be on the whole process, or on one of its routes.
 	all       crowd
-	endpoints map[uint64]*crowd
+	endpoints map[uint64]*endpoint
 	holds     []*Hold // the latest request's is last
 
 	// credit is for how much longer replies may be held, as of at. A hold that has begun may overdraw it.
 	credit time.Duration
 	at     mono.Time
+	// restsUntil is when the requests that have left are likely to have ended.
+	restsUntil mono.Time
 	// gap is the mean time between arrivals.
-	gap     time.Duration
-	arrived mono.Time
+	gap      time.Duration
+	arrived  mono.Time
+	arrivals uint
 	// behind is the share of plans that outlast their baselines.
 	behind float64
 	// lost is the share of plans that are given up for want of room, by the places that were spare at their start.
 	lost [mostSpare + 1]float64
 
-	calls calls
-	limit limit
+	calls  calls
+	limit  limit
+	stated stated
+}
+
+type endpoint struct {
+	crowd
+	after   rest
+	leavers leavers
 }
 
 // Seat is what a request is told as it enters.
@@ -64,14 +83,19 @@ type Seat struct {
 	// Crowded is the chance that it must do without a plan.
 	Crowded float64
 	// Full says that it must, even where its endpoint is allowed a slower p99.
-	Full  bool
-	Place Place
+	Full bool
+	// Timeout, unless zero, is how long after their start its endpoint's callers have lately given up.
+	Timeout time.Duration
+	// RestSpread is by how much the work that follows its endpoint's calls may be longer than usual.
+	RestSpread time.Duration
+	Place      Place
 	Call
 }
 
 // Place is where a request stood as it entered.
 type Place struct {
-	crowd *crowd // its endpoint's
+	endpoint       *endpoint
+	start, entered mono.Time
 	// spare is how many more requests there was room for, or negative if it could not count on a hold.
 	spare int
 }
@@ -79,6 +103,9 @@ type Place struct {
 // Tell sets what a decision needs to know of the seat.
 func (s *Seat) Tell(in *choose.Input) {
 	in.Crowded, in.Full, in.Partial, in.HeldBefore = s.Crowded, s.Full, s.Partial, s.Held
+	if in.RestSpread = s.RestSpread; s.Timeout > 0 {
+		in.Deadline = choose.Within(in.Deadline, s.Timeout)
+	}
 }
 
 // Hold is one reply's wait for its plan.
@@ -93,26 +120,29 @@ type Hold struct {
 }
 
 // Enter counts a request that began at start, which must Leave. It also returns the hold that must end for it, if any.
-func (r *Room) Enter(now, start mono.Time, endpoint string, signs Signs) (seat Seat, end *Hold) {
+func (r *Room) Enter(now, start mono.Time, name string, signs Signs) (seat Seat, end *Hold) {
 	r.advance(now)
-	if r.arrived != 0 {
+	if r.arrivals++; r.arrived != 0 {
 		r.gap += (r.at.Sub(r.arrived) - r.gap) / remembered
 	}
 	if r.arrived = r.at; len(r.holds) > 0 {
 		r.credit = provenGaps * r.gap
 	}
-	if seat.Call = r.calls.begin(now, endpoint, signs); seat.place.earlier > 0 {
+	seat.Call = r.calls.begin(now, name, signs)
+	own := r.endpointOf(seat.place.endpoint)
+	seat.Place = Place{endpoint: own, start: start, entered: now}
+	seat.Timeout, seat.RestSpread = own.leavers.timeout(now), own.after.most-own.after.mean
+	if r.MaxHeld > 0 {
+		// One that finds every place taken may still get one when its baseline has ended.
+		seat.Full = r.stated.full(r.forecast(&seat, max(r.MaxHeld-r.stated.taken(now), 0), true))
+		return seat, nil
+	}
+	if seat.place.earlier > 0 {
 		start = now // It was counted in its earlier calls.
 	}
-	own := r.crowdOf(seat.place.endpoint)
 	own.enter(now, start)
 	r.all.enter(now, start)
-	if spare := min(r.spare(own), mostSpare); seat.Partial || r.credit < 0 || spare < 0 {
-		seat.Place, seat.Crowded = Place{own, -1}, r.behind
-	} else { // The last places are of little use to a plan that outlasts many arrivals.
-		seat.Place, seat.Crowded = Place{own, spare}, max(r.lost[spare]-bearableLoss, 0)/(1-bearableLoss)
-	}
-	seat.Crowded = min(seat.Crowded, 1-leastTried)
+	r.forecast(&seat, r.spare(own), r.credit >= 0)
 	r.limit.enter(r.at)
 	seat.Full = r.limit.full()
 	if end = r.makeWay(own); end == nil {
@@ -121,14 +151,50 @@ func (r *Room) Enter(now, start mono.Time, endpoint string, signs Signs) (seat S
 	return seat, end
 }
 
-// Leave notes that a request's reply has left, after being held for so long.
-func (r *Room) Leave(now mono.Time, seat *Seat, held time.Duration) {
+// forecast sets a seat's Crowded. It returns what that would be for a request's only call.
+func (r *Room) forecast(seat *Seat, spare int, mayHold bool) (alone float64) {
+	if spare = min(spare, mostSpare); !mayHold || spare < 0 {
+		spare, alone = -1, r.behind
+	} else { // The last places are of little use to a plan that outlasts many arrivals.
+		alone = max(r.lost[spare]-bearableLoss, 0) / (1 - bearableLoss)
+	}
+	alone = min(alone, 1-leastTried)
+	if seat.Place.spare, seat.Crowded = spare, alone; seat.Partial {
+		seat.Place.spare, seat.Crowded = -1, min(r.behind, 1-leastTried)
+	}
+	return alone
+}
+
+// Leave notes that a request's call has returned, after being held for so long.
+// It reports whether Rested should be told when the call's context ends.
+func (r *Room) Leave(now mono.Time, seat *Seat, held time.Duration) (watch bool) {
 	r.calls.end(now, &seat.Call, held)
 	r.advance(now)
-	r.limit.leave(r.at)
-	r.all.open--
-	seat.Place.crowd.open--
+	own := seat.Place.endpoint
+	if r.MaxHeld == 0 {
+		r.limit.leave(r.at)
+		work := max(now.Sub(seat.Place.entered)-held, 0)
+		r.all.leave(work, own.after.mean)
+		own.leave(work, own.after.mean)
+		r.restsUntil = max(r.restsUntil, now.Add(own.after.mean))
+	}
+	return r.calls.endsItsContext(&seat.Call) && own.after.due(now)
 }
+
+// Rested notes that a request went on for so long after its last call.
+func (r *Room) Rested(p Place, took time.Duration) {
+	if took <= LongestRest {
+		p.endpoint.after.note(max(took, 0))
+	}
+}
+
+// Deserted notes that a request's caller has stopped waiting for it.
+func (r *Room) Deserted(now mono.Time, p Place, how Departure) {
+	p.endpoint.leavers.note(now, now.Sub(p.start), min(p.entered, now).Sub(p.start), how)
+}
+
+// ComeWithin reports whether many requests in a row have come at under such a gap, on average.
+func (r *Room) ComeWithin(gap time.Duration) bool { return r.arrivals > steadyMean && r.gap < gap }
 
 // Ahead notes that a plan has finished before its baseline.
 func (r *Room) Ahead(p Place) {
@@ -144,15 +210,19 @@ func (r *Room) learn(p Place, lost float64) {
 
 // Hold reports whether a reply may wait for its plan. If so, Unhold is due, however the wait ends.
 func (r *Room) Hold(now mono.Time, h *Hold) bool {
-	if r.advance(now); h.PastPeak {
+	if r.advance(now); h.PastPeak && r.MaxHeld == 0 {
 		return r.limit.hold(r.at, h)
 	}
-	if r.behind += (1 - r.behind) / remembered; r.credit < 0 || r.spare(h.Place.crowd) < 0 {
+	switch r.behind += (1 - r.behind) / remembered; {
+	case r.MaxHeld > 0 && r.stated.taken(now) < r.MaxHeld:
+		r.stated.held++
+	case r.MaxHeld == 0 && r.credit >= 0 && r.spare(h.Place.endpoint) >= 0:
+		r.holds = byStartWith(r.holds, h)
+		r.count(h, 1, 0)
+	default:
 		r.learn(h.Place, 1)
 		return false
 	}
-	r.holds = byStartWith(r.holds, h)
-	r.count(h, 1, 0)
 	return true
 }
 
@@ -166,28 +236,31 @@ func byStartWith(holds []*Hold, h *Hold) []*Hold {
 
 // Unhold notes the end of a wait.
 func (r *Room) Unhold(now mono.Time, h *Hold) {
-	if r.advance(now); h.PastPeak {
+	r.advance(now)
+	switch i := slices.Index(r.holds, h); {
+	case r.MaxHeld > 0:
+		r.stated.unhold(now, &h.Place.endpoint.after)
+		r.learn(h.Place, 0)
+	case h.PastPeak:
 		r.limit.unhold(r.at, h)
-		return
-	}
-	if i := slices.Index(r.holds, h); i >= 0 {
+	case i >= 0:
 		r.holds = slices.Delete(r.holds, i, i+1)
 		r.count(h, -1, 0)
 		r.learn(h.Place, 0)
-	} else {
+	default:
 		r.count(h, 0, -1)
 		r.learn(h.Place, 1)
 	}
 }
 
 // makeWay returns the hold that must end for an arrival in a crowd, if any. That is the latest request's, whose plan has done the least.
-func (r *Room) makeWay(own *crowd) *Hold {
+func (r *Room) makeWay(own *endpoint) *Hold {
 	if r.spare(own) >= 0 {
 		return nil
 	}
 	anyWillDo := own.spare() >= 0 || own.held == 0 && r.all.spare() < 0
 	for i, h := range slices.Backward(r.holds) {
-		if anyWillDo || h.Place.crowd == own {
+		if anyWillDo || h.Place.endpoint == own {
 			r.holds = slices.Delete(r.holds, i, i+1)
 			r.count(h, -1, 1)
 			return h
@@ -197,37 +270,41 @@ func (r *Room) makeWay(own *crowd) *Hold {
 }
 
 func (r *Room) count(h *Hold, held, ended int) {
-	for _, c := range [...]*crowd{&r.all, h.Place.crowd} {
+	for _, c := range [...]*crowd{&r.all, &h.Place.endpoint.crowd} {
 		c.held, c.ended = c.held+held, c.ended+ended
 	}
 }
 
-func (r *Room) spare(own *crowd) int { return min(r.all.spare(), own.spare()) }
+func (r *Room) spare(own *endpoint) int { return min(r.all.spare(), own.spare()) - r.Unseated }
 
-func (r *Room) crowdOf(endpoint uint64) *crowd {
+func (r *Room) endpointOf(name uint64) *endpoint {
+	if known := r.endpoints[name]; known != nil {
+		return known
+	}
 	if r.endpoints == nil {
-		r.endpoints = map[uint64]*crowd{}
+		r.endpoints = map[uint64]*endpoint{}
 	}
-	if r.endpoints[endpoint] == nil && len(r.endpoints) >= mostEndpoints {
-		endpoint = 0
+	if len(r.endpoints) >= mostEndpoints {
+		name = 0
 	}
-	if r.endpoints[endpoint] == nil {
-		r.endpoints[endpoint] = &crowd{}
+	if r.endpoints[name] == nil {
+		r.endpoints[name] = &endpoint{}
 	}
-	return r.endpoints[endpoint]
+	return r.endpoints[name]
 }
 
 // advance accounts for the time since the last event. Time only repays a debt: credit that was saved up would be spent in one long queue.
 func (r *Room) advance(now mono.Time) {
 	passed := max(now.Sub(r.at), 0)
 	r.at = r.at.Add(passed)
-	share := busyShare
+	var idle time.Duration
 	if r.all.open == 0 {
-		share = idleShare
+		idle = min(max(r.at.Sub(r.restsUntil), 0), passed)
 	}
-	if len(r.holds) > 0 {
+	switch {
+	case len(r.holds) == 0 && r.credit < 0:
+		r.credit = min(r.credit+time.Duration(idleShare*float64(idle)+busyShare*float64(passed-idle)), 0)
+	case len(r.holds) > 0 && r.all.open == len(r.holds)+r.all.ended: // Beside a baseline, a hold keeps no such worker busy that would not be.
 		r.credit -= passed
-	} else if r.credit < 0 {
-		r.credit = min(r.credit+time.Duration(share*float64(passed)), 0)
 	}
 }

@@ -38,6 +38,13 @@ func TestHoldsNeitherShedNorQueueRequests(t *testing.T) {
 	}
 }
 
+func TestBurstsWithNoArrivalsBetweenThemKeepTheirPlans(t *testing.T) {
+	o := roomtest.Service{PerSecond: 1500, Bursts: 100 * time.Millisecond, Processes: 1, Places: 1000, Plan: 45 * time.Millisecond, Requests: 10000}.Run(1, newRoom)
+	if o.Enhanced < 0.9 {
+		t.Errorf("got %+v", o)
+	}
+}
+
 func TestFewPlansStartOnlyToLoseTheirPlace(t *testing.T) {
 	o := roomtest.Service{PerSecond: 100, Processes: 1, Places: 1000, Plan: 300 * time.Millisecond}.Run(1, newRoom)
 	if o.Wasted > 0.33 || o.Enhanced < 0.07 {

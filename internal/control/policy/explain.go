@@ -113,7 +113,7 @@ func unchosenCauses(plan string, recent *recentEndings, shares map[cause]float64
 		{"caller", "", "These clients have extra work switched off."}:                       recent.share("", choose.Off),
 		{"ramping", "", "These clients are phasing extra work in under a new lease."}:       recent.share("", choose.Ramping),
 		{"starved", "", "These clients are short of CPU, and hold their own plans back."}:   recent.share("", choose.Starved),
-		{"crowded", "", "These clients have no room to hold more replies for their plans."}: recent.share("", choose.Crowded),
+		{"crowded", "", "These clients have no room to hold more replies for their plans. If they have workers to spare, state MaxHeld."}: recent.share("", choose.Crowded),
 		{"quiet", "", "These began in a quiet period, which tests for harm."}:               recent.share("", choose.Quiet),
 	}
 	var all float64

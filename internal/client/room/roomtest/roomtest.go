@@ -10,13 +10,16 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/client/choose"
 	"github.com/lanternfeed/ebb/internal/client/room"
 )
 
 // Rule has the methods of a room.Room.
 type Rule interface {
 	Enter(now, start mono.Time, endpoint string, signs room.Signs) (room.Seat, *room.Hold)
-	Leave(mono.Time, *room.Seat, time.Duration)
+	Leave(mono.Time, *room.Seat, time.Duration) bool
+	Rested(room.Place, time.Duration)
+	Deserted(mono.Time, room.Place, room.Departure)
 	Ahead(room.Place)
 	Hold(mono.Time, *room.Hold) bool
 	Unhold(mono.Time, *room.Hold)
@@ -29,6 +32,10 @@ type Service struct {
 	Requests int
 	// Paced requests come at even intervals.
 	Paced bool
+	// Bursts, unless zero, is a period whose first tenth has all of its requests.
+	Bursts time.Duration
+	// Hits is the share of baselines that take a tenth of the time.
+	Hits float64
 	// Callers, unless zero, send all the requests instead. Each waits for its reply, and then for about Pause.
 	Callers int
 	Pause   time.Duration
@@ -42,8 +49,16 @@ type Service struct {
 	Plan              time.Duration
 	// Before is how long a request has its place before the rule sees it.
 	Before time.Duration
-	// Unseen is about how long it keeps its place after the rule has seen it leave.
-	Unseen time.Duration
+	// After is about how long it keeps its place after its call: within half of that, or with a tail like baseline's if it has an AfterTail.
+	After     time.Duration
+	AfterTail bool
+	// Contexts says that each request has one, which ends with it.
+	Contexts bool
+	// Cutoff, unless zero, ends holds. Hasty is the share of callers that give up after about Timeout.
+	Cutoff, Timeout time.Duration
+	Hasty           float64
+	// Fickle is the share of callers that leave at any time in their first 100 ms.
+	Fickle float64
 	// Other, unless zero, is about how long the requests of a second endpoint take. They are as many, and need no place.
 	Other time.Duration
 }
@@ -52,12 +67,16 @@ type Service struct {
 type Outcome struct {
 	P99                       time.Duration
 	Refused, Enhanced, Wasted float64
+	// Missed are the replies that were held until a hasty caller had left.
+	Missed float64
 	// LastRefused is how long after the start that was.
 	LastRefused time.Duration
 }
 
 // Where p99 may rise, plans begin gradually over the first warmUp requests, as in a safe start.
 const warmUp = 500
+
+const median = 20 * time.Millisecond
 
 type event struct {
 	at mono.Time
@@ -73,7 +92,10 @@ type request struct {
 	arrived  mono.Time
 	baseline time.Duration
 	luck     float64
-	unseen   time.Duration
+	after    time.Duration
+	// patience, unless zero, is when its caller leaves.
+	patience time.Duration
+	hasty    bool
 }
 
 type run struct {
@@ -85,14 +107,14 @@ type run struct {
 	queue     []request
 	times     []time.Duration
 
-	sent          int
-	random, other *rand.Rand
+	sent                  int
+	random, other, habits *rand.Rand
 }
 
 // Run gives each process a new rule. A seed always brings the same requests.
 func (s Service) Run(seed uint64, newRule func() Rule) Outcome {
 	s.Requests = cmp.Or(s.Requests, 50000)
-	r := &run{Service: s, random: rand.New(rand.NewPCG(seed, 0)), other: rand.New(rand.NewPCG(seed, 1))}
+	r := &run{Service: s, random: rand.New(rand.NewPCG(seed, 0)), other: rand.New(rand.NewPCG(seed, 1)), habits: rand.New(rand.NewPCG(seed, 2))}
 	for range s.Processes {
 		r.processes = append(r.processes, &process{Rule: newRule()})
 	}
@@ -105,7 +127,11 @@ func (s Service) Run(seed uint64, newRule func() Rule) Outcome {
 			gaps = r.random.ExpFloat64()
 		}
 		next = next.Add(time.Duration(gaps / s.PerSecond * 1e9))
-		r.advance(next)
+		if at := next.Sub(0); s.Bursts > 0 {
+			r.advance(mono.Time(at.Truncate(s.Bursts) + at%s.Bursts/10))
+		} else {
+			r.advance(next)
+		}
 	}
 	r.advance(math.MaxInt64)
 	slices.Sort(r.times)
@@ -127,14 +153,35 @@ func (r *run) callAgain() {
 
 func (r *run) arrive() {
 	r.sent++
-	r.queue = append(r.queue, request{r.now, time.Duration(20e6 * math.Exp(0.6*r.random.NormFloat64())), r.random.Float64(), time.Duration((0.5 + r.other.Float64()) * float64(r.Unseen))})
+	r.queue = append(r.queue, r.newRequest())
 	if p := r.processes[0]; r.Other > 0 {
-		seat := r.enter(p, "other")
+		seat := r.enter(p, "other", room.Signs{})
 		r.after(time.Duration(r.random.ExpFloat64()*float64(r.Other)), func() { p.Leave(r.now, &seat, 0) })
 	}
 	if r.accept(); r.Sheds && len(r.queue) > 0 {
 		r.queue, r.Refused, r.LastRefused = nil, r.Refused+r.one(), r.now.Sub(0)
 	}
+}
+
+func (r *run) newRequest() request {
+	q := request{arrived: r.now, baseline: tailed(median, r.random), luck: r.random.Float64(), after: time.Duration((0.5 + r.other.Float64()) * float64(r.After))}
+	if r.habits.Float64() < r.Hits {
+		q.baseline /= 10
+	}
+	if r.AfterTail {
+		q.after = tailed(r.After, r.habits)
+	}
+	switch habit := r.habits.Float64(); {
+	case habit < r.Hasty:
+		q.hasty, q.patience = true, time.Duration((0.95+0.05*r.habits.Float64())*float64(r.Timeout))
+	case habit < r.Hasty+r.Fickle:
+		q.patience = time.Duration(r.habits.Float64() * 100e6)
+	}
+	return q
+}
+
+func tailed(median time.Duration, random *rand.Rand) time.Duration {
+	return time.Duration(float64(median) * math.Exp(0.6*random.NormFloat64()))
 }
 
 func (r *run) advance(to mono.Time) {
@@ -161,8 +208,8 @@ func (r *run) accept() {
 	}
 }
 
-func (r *run) enter(p *process, endpoint string) room.Seat {
-	seat, ended := p.Enter(r.now, r.now.Add(-r.Before), endpoint, room.Signs{})
+func (r *run) enter(p *process, endpoint string, signs room.Signs) room.Seat {
+	seat, ended := p.Enter(r.now, r.now.Add(-r.Before), endpoint, signs)
 	if ended != nil {
 		r.after(200*time.Microsecond, ended.End) // A reply takes a moment to leave.
 	}
@@ -170,16 +217,30 @@ func (r *run) enter(p *process, endpoint string) room.Seat {
 }
 
 func (r *run) serve(p *process, q request) {
-	seat := r.enter(p, "home")
+	var signs room.Signs
+	if r.Contexts {
+		signs.Context = make(chan struct{})
+	}
+	seat, entered := r.enter(p, "home", signs), r.now
 	reply := func() {
-		p.Leave(r.now, &seat, 0)
-		r.after(q.unseen, func() {
+		watched := p.Leave(r.now, &seat, max(r.now.Sub(entered)-q.baseline, 0))
+		r.after(q.after, func() {
+			if watched {
+				p.Rested(seat.Place, q.after)
+			}
 			p.open--
 			r.times = append(r.times, r.now.Sub(q.arrived))
 			if r.accept(); r.Callers > 0 {
 				r.callAgain()
 			}
 		})
+	}
+	if q.patience > 0 && q.patience <= q.baseline {
+		r.after(q.patience, func() {
+			p.Deserted(r.now, seat.Place, room.EndedBaseline)
+			reply()
+		})
+		return
 	}
 	r.after(q.baseline, func() {
 		switch {
@@ -192,13 +253,24 @@ func (r *run) serve(p *process, q request) {
 			r.Enhanced += r.one()
 			reply()
 		default:
-			r.hold(p, q, seat.Place, reply)
+			r.hold(p, q, &seat, reply)
 		}
 	})
 }
 
-func (r *run) hold(p *process, q request, place room.Place, reply func()) {
-	h, over := &room.Hold{Start: r.now.Add(-q.baseline), Place: place, PastPeak: r.SlowerP99}, false
+// cutoff is as a client would set it.
+func (r *run) cutoff(seat *room.Seat) time.Duration {
+	var in choose.Input
+	seat.Tell(&in)
+	cutoff := cmp.Or(in.Deadline, time.Hour)
+	if r.Cutoff > 0 {
+		cutoff = min(cutoff, choose.BeforeRest(r.Cutoff, median, in.RestSpread))
+	}
+	return cutoff
+}
+
+func (r *run) hold(p *process, q request, seat *room.Seat, reply func()) {
+	h, over, cutoff := &room.Hold{Start: r.now.Add(-q.baseline), Place: seat.Place, PastPeak: r.SlowerP99}, false, r.cutoff(seat)
 	end := func(as *float64) {
 		if !over {
 			over, *as = true, *as+r.one()
@@ -206,10 +278,23 @@ func (r *run) hold(p *process, q request, place room.Place, reply func()) {
 			reply()
 		}
 	}
-	if h.End = func() { end(&r.Wasted) }; p.Hold(r.now, h) {
+	switch h.End = func() { end(&r.Wasted) }; {
+	case cutoff <= q.baseline || !p.Hold(r.now, h):
+		r.Wasted += r.one()
+		reply()
+	case q.patience > 0 && q.patience < min(cutoff, r.Plan):
+		r.after(q.patience-q.baseline, func() {
+			if !over {
+				p.Deserted(r.now, seat.Place, room.DuringHold)
+			}
+			if q.hasty {
+				end(&r.Missed)
+			}
+			h.End()
+		})
+	case cutoff < r.Plan:
+		r.after(cutoff-q.baseline, h.End)
+	default:
 		r.after(r.Plan-q.baseline, func() { end(&r.Enhanced) })
-		return
 	}
-	r.Wasted += r.one()
-	reply()
 }

@@ -1,0 +1,70 @@
+package agent
+
+import (
+	"log/slog"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/lanternfeed/ebb"
+	"github.com/lanternfeed/ebb/internal/client/choose"
+	"github.com/lanternfeed/ebb/internal/client/script"
+)
+
+// deciding connects to an agent that gives every request a plan, and passes on what each decision was told.
+func deciding(t *testing.T, maxHeld int) (app, <-chan choose.Input) {
+	told := make(chan choose.Input, 1)
+	sdk := must(ebb.New(ebb.Config{Script: script.Script{Stub: &script.Stub{Ending: choose.Enhanced}, Decide: func(in *choose.Input) choose.Decision {
+		told <- *in
+		return choose.Decision{Plan: &choose.Plan{Name: "heavy"}, Reason: choose.Chosen, Cutoff: time.Hour, SafeCutoff: time.Hour}
+	}}}))
+	a, port := New(sdk, slog.Default()), must(Listen("127.0.0.1:0"))
+	a.MaxHeld = maxHeld
+	server := &httptest.Server{Config: a.Server(port), Listener: port}
+	server.Start()
+	t.Cleanup(func() { a.Close(); server.Close(); sdk.Close() })
+	return connect(t, server), told
+}
+
+// skipTo returns the fields of the next frame of a kind, after its id.
+func (a app) skipTo(want byte) *reader {
+	a.Helper()
+	for {
+		kind, body, err := a.frames.Receive()
+		if err != nil {
+			a.Fatal(err)
+		} else if kind == want {
+			return &reader{rest: body[8:]}
+		}
+	}
+}
+
+func TestACallerThatLeavesDuringAHoldShortensLaterOnes(t *testing.T) {
+	const took, held = 10 * time.Millisecond, 20 * time.Millisecond
+	for tokenNumber, shortens := range []bool{true, false} {
+		a, told := deciding(t, 0)
+		a.plan(1)
+		<-told
+		time.Sleep(took + held)
+		a.send(newFrame(endFrame, 1).int(servedBaseline).int(int64(tokenNumber)).duration(took).duration(held).length(0), begin(2))
+		if in := <-told; (in.Deadline > 0) != shortens {
+			t.Errorf("after a reply with token %d, the deadline is %v", tokenNumber, in.Deadline)
+		}
+	}
+}
+
+func TestAProcessHoldsAsManyRepliesAsTheAgentIsTold(t *testing.T) {
+	const maxHeld = 2
+	a, told := deciding(t, maxHeld)
+	for id := range int64(maxHeld + 1) {
+		a.plan(id)
+		<-told
+		a.send(newFrame(doneFrame, id))
+	}
+	result := a.skipTo(resultFrame)
+	if _, _, reason := result.int(), result.text(), result.text(); reason != "late" {
+		t.Errorf("the reply for which there was no room is %q", reason)
+	}
+	a.send(begin(maxHeld + 1))
+	a.expect(holdFrame) // and no other result
+}
