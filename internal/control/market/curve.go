@@ -97,7 +97,7 @@ func (f *Forecast) Curves() []Curve {
 		trial.solve(pool)
 		all = slices.Insert(all, at, Point{Price: price})
 		for n, z := range trial.zones {
-			d := z.demand(1)
+			d := z.demand()
 			cores := z.poolLoad(&d.units, pool) / 1e3
 			own[n], all[at].Cores = slices.Insert(own[n], at, Point{price, ratio(cores, z.Rate)}), all[at].Cores+cores
 		}

@@ -92,7 +92,7 @@ func (m *Market) crowding(plan int) (most float64) {
 		}
 	}
 	for _, z := range m.zones {
-		d := z.demand(1)
+		d := z.demand()
 		for i, supply := range z.Pools {
 			count(m.contested.pools[i], supply, func(plans uint16) float64 { return z.loadOf(plans, &d, i) })
 		}

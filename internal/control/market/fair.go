@@ -96,7 +96,7 @@ func (g *group) apply() {
 	for p := range members(g.plans) {
 		if by := (1 + g.boost) / (1 + g.boosts[p]); by != 1 {
 			ScaleValues(g.terms, p, by)
-			g.boosts[p] = g.boost
+			g.boosts[p], g.weighed = g.boost, g.weighed+1
 			for i := range g.bids {
 				o := &g.bids[i].Options[p]
 				o.Value, o.Gain = o.Value*by, o.Gain*by
@@ -127,7 +127,7 @@ func (g *group) served(atPool *[choose.MaxPools]float64, atCap *[choose.MaxCaps]
 	var used, whole [choose.MaxPools]float64
 	var wants float64
 	for _, z := range g.zones {
-		d, prices, tiers := z.demand(1), z.prices, z.tiers
+		d, prices, tiers := z.demand(), z.prices, z.tiers
 		units, _ := g.own(d)
 		for i, supply := range z.Pools {
 			if atPool[i] > 1 && prices[i] > 0 && supply > 0 {
@@ -144,7 +144,7 @@ func (g *group) served(atPool *[choose.MaxPools]float64, atCap *[choose.MaxCaps]
 				g.caps[k] = 0
 			}
 		}
-		_, free := g.own(z.demand(1))
+		_, free := g.own(z.demand())
 		wants, z.prices, z.tiers, g.caps = wants+free, prices, tiers, caps
 	}
 	if wants == 0 {

@@ -82,7 +82,7 @@ func (f *Forecast) Measured() Chances {
 
 // Expect has requests choose by other chances, from the next Supply or Curves on.
 func (f *Forecast) Expect(chances Chances) {
-	f.chances = chances
+	f.chances, f.m.weighed = chances, f.m.weighed+1
 	for i := range f.m.bids {
 		b := &f.m.bids[i]
 		for set := b.Plans; set != 0; set &= set - 1 {
@@ -134,14 +134,13 @@ func (f *Forecast) Attempts(n int, attempts []Attempt) (_ []Attempt, elsewhere f
 			})
 		}
 	}
-	charges := z.charges()
-	for i, b := range z.own {
-		charged, bar, rate := &charges[i%shardTiers], z.terms.Segments[b.Segment].Bar, b.share*z.perShare
-		p := z.compiled.Best(&b.Bid, charged, bar)
-		if p < 0 {
+	choices, perShare := z.choices()
+	for i, c := range choices {
+		if c.Best < 0 {
 			continue
 		}
-		second, booked := z.compiled.Booked(p, &b.Bid, charged, bar)
+		b := z.own.bids[i]
+		p, second, booked, rate := int(c.Best), int(c.Second), c.Booked, b.share*perShare
 		if second >= 0 {
 			passed := rate * (1 - b.Options[p].Served)
 			add(b, second, passed*(1-switchedShare), false, false)

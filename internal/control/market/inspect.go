@@ -22,7 +22,7 @@ func (m *Market) For(plan int) *Market {
 	terms.Plans[plan].Mode = pb.PlanMode_PLAN_MODE_LIVE
 	preview := m.trial(terms, m.Zones(), max(len(m.bids)-quickSample, 0), 1, slices.Repeat([]float64{math.Inf(1)}, len(terms.Plans)))
 	preview.solve(noPool)
-	preview.demand()
+	preview.countWins()
 	return preview
 }
 
@@ -67,7 +67,7 @@ func (m *Market) PricesOut(plan int) (wanted bool) {
 		}
 		free := charges
 		free[plan] = 0
-		for _, b := range z.own {
+		for _, b := range z.own.bids {
 			gets := func(at *choose.Charges) bool {
 				bar := m.terms.Segments[b.Segment].Bar
 				return m.compiled.Best(&b.Bid, at, bar) == plan || m.compiled.Dark(&b.Bid, at, bar) == plan
@@ -108,8 +108,8 @@ type Verdict struct {
 func (m *Market) Verdicts(plan int) iter.Seq[*Verdict] {
 	return func(yield func(*Verdict) bool) {
 		for _, z := range m.zones {
-			perShare := ratio(z.perShare, m.rate())
-			for i, b := range z.own {
+			perShare := ratio(ratio(z.Rate, z.own.share), m.rate())
+			for i, b := range z.own.bids {
 				var charges choose.Charges
 				prices, segment := z.pricesAt(i%shardTiers), m.terms.Segments[b.Segment]
 				m.compiled.Charge(&prices, &charges)

@@ -1,15 +1,12 @@
 package market
 
-import (
-	"cmp"
-	"slices"
-)
+import "cmp"
 
 // Wanted returns the load that the n'th zone would put on a pool if that alone were free, in all and on each shard that has supply.
 func (m *Market) Wanted(n, pool int) (all float64, shards map[string]float64) {
-	free := m.zones[n].scratch()
+	free := *m.zones[n]
 	free.prices[pool], free.tiers[pool] = 0, nil
-	d := free.demand(1)
+	d := free.demand()
 	var even float64 // This goes to other shards than the request's own.
 	for p := range m.terms.Plans {
 		uses, _ := m.compiled.Uses(p)
@@ -30,20 +27,9 @@ func (m *Market) Wanted(n, pool int) (all float64, shards map[string]float64) {
 func (m *Market) WantedOfCap(k int) float64 {
 	price := m.caps[k]
 	m.caps[k] = 0
-	var zones []*zone
-	for _, z := range m.zones {
-		zones = append(zones, z.scratch())
-	}
-	d := totalDemand(zones)
+	d := m.demand()
 	m.caps[k] = price
 	return m.capLoad(&d.units, k)
-}
-
-// scratch returns a copy in which other prices can be tried.
-func (z *zone) scratch() *zone {
-	trial := *z
-	trial.wins = slices.Clone(z.wins)
-	return &trial
 }
 
 // MeanSize is that of the requests that could get a plan.

@@ -32,6 +32,15 @@ type Market struct {
 	bids     []bid
 	options  []choose.Option // the bids' storage
 
+	// weighed counts the changes to the bids' options.
+	weighed int
+	// The first of tallies are in use, up to tallied. The rest are an earlier market's.
+	tallies []*tally
+	tallied int
+	// work counts the net values that have been worked out, which is about what the time goes by.
+	work    int
+	charged [shardTiers]choose.Charges // for charges
+
 	limits Limits
 	within float64 // how close a load must come to its target
 	zones  []*zone
@@ -60,6 +69,7 @@ type bid struct {
 // segmentDemand is in shares of all requests.
 type segmentDemand struct {
 	samples int
+	bids    []*bid // nil until some segment's are needed
 	share   float64
 	// eligible is the requests that could get each plan, and offered is their size.
 	eligible, offered [choose.MaxPlans]float64
@@ -73,7 +83,7 @@ func New(terms *pb.Terms, offers []Offer, old *Market) *Market {
 	m := &Market{terms: terms, within: tolerance, segments: make([]segmentDemand, len(terms.Segments))}
 	if old != nil {
 		m.bids, m.options, m.zones, m.caps, m.tolls = old.bids[:0], old.options, old.zones, old.caps, old.tolls
-		m.boosts = old.boosts
+		m.boosts, m.tallies = old.boosts, old.tallies
 	}
 	for p := range terms.Plans {
 		ScaleValues(terms, p, 1+m.boosts[p])
@@ -166,16 +176,13 @@ func (m *Market) rate() (sum float64) {
 	return sum
 }
 
-// demand is that of all zones, at the present prices.
-func (m *Market) demand() demand { return totalDemand(m.zones) }
-
 // Attempts is how many requests a second attempt each plan.
 func (m *Market) Attempts() [choose.MaxPlans]float64 { return m.demand().attempts }
 
 // boundAttempts is what a plan's limit on attempts applies to.
 func (m *Market) boundAttempts(plan int) float64 {
 	d := m.demand()
-	return d.attempts[plan] + only(m.limits.Strict, d.standby)[plan]
+	return d.attempts[plan] + float64(m.limits.Strict>>plan&1)*d.standby[plan]
 }
 
 func (m *Market) capLoad(units *[choose.MaxPlans]float64, k int) (load float64) {

@@ -26,7 +26,7 @@ func (z *zone) clearShards(pool int, supply float64, shards []Shard, raiseOnly b
 			continue
 		}
 		z.prices[pool] = prices[i]
-		moved = z.poolConstraint(pool, level, 1).clear(z.within, raiseOnly) || moved
+		moved = z.poolConstraint(pool, level, z.own).clear(z.within, raiseOnly) || moved
 		prices[i] = z.prices[pool]
 	}
 
@@ -83,7 +83,7 @@ func (z *zone) clearForwarded(pool int, supply, before float64) (moved bool) {
 	}) {
 		return false
 	}
-	c := z.poolConstraint(pool, supply, 1)
+	c := z.poolConstraint(pool, supply, z.own)
 	mean := *c.price
 	*c.price = math.Inf(1)
 	c.target = max(supply, c.load()+z.within*supply) // Shards' own work may be a little over already.
@@ -109,9 +109,9 @@ func (z *zone) clearFanOut(pool int, supply float64, shards []Shard, before floa
 		return false
 	}
 	tightest := slices.MinFunc(shards, func(a, b Shard) int { return cmp.Compare(a.Capacity, b.Capacity) })
-	c := z.poolConstraint(pool, supply*tightest.Capacity, 1)
+	c := z.poolConstraint(pool, supply*tightest.Capacity, z.own)
 	c.load = func() (fanned float64) {
-		asked := z.demand(1).asked
+		asked := z.demand().asked
 		for p, units := range asked {
 			fanned += units * costs[p]
 		}

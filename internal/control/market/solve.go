@@ -28,7 +28,7 @@ func (m *Market) solve(fixed int) {
 	for _, z := range m.zones {
 		for i, target := range z.Pools {
 			if moves(i) && !closeIfEmpty(&z.prices[i], target) && !m.terms.Pools[i].Sharded {
-				constraints = append(constraints, z.poolConstraint(i, target, 1))
+				constraints = append(constraints, z.poolConstraint(i, target, z.own))
 			}
 		}
 	}
@@ -102,27 +102,33 @@ func (m *Market) hasBar(segment int) bool {
 // mostCoverage is the share of a segment's requests that attempt some plans, if all of them come to the cheapest
 // shard of the cheapest zone. Offers name neither, and a country or a tenant may well live on one.
 func (m *Market) mostCoverage(plans uint16, segment int) (most float64) {
-	var own []*bid
-	for i := range m.bids {
-		if m.bids[i].Segment == segment {
-			own = append(own, &m.bids[i])
-		}
-	}
 	for _, z := range m.zones {
-		all := z.scratch()
-		all.sample(own, nil, 1)
+		if z.bySegment[segment] == nil {
+			z.bySegment[segment] = m.newTally(m.bidsOf(segment), 1)
+		}
+		all := *z
 		for pool, tiers := range z.tiers {
 			if tiers != nil {
 				all.prices[pool], all.tiers[pool] = z.cheapest[pool], nil
 			}
 		}
 		var coverage float64
-		for _, attempts := range only(plans, all.demand(1).attempts) {
+		for _, attempts := range only(plans, all.demandOf(z.bySegment[segment], 1).attempts) {
 			coverage += attempts
 		}
 		most = max(most, coverage)
 	}
 	return most
+}
+
+func (m *Market) bidsOf(segment int) []*bid {
+	if m.segments[segment].bids == nil && m.segments[segment].samples > 0 {
+		for i := range m.bids {
+			own := &m.segments[m.bids[i].Segment].bids
+			*own = append(*own, &m.bids[i])
+		}
+	}
+	return m.segments[segment].bids
 }
 
 var oneOfEach = func() (units [choose.MaxPlans]float64) {
@@ -144,8 +150,8 @@ func closeIfEmpty(price *float64, supply float64) (closed bool) {
 	return false
 }
 
-func (z *zone) poolConstraint(pool int, target float64, stride int) constraint {
-	load := func() float64 { d := z.demand(stride); return z.loadOf(z.contested.pools[pool].pay, &d, pool) }
+func (z *zone) poolConstraint(pool int, target float64, over *tally) constraint {
+	load := func() float64 { d := z.demandIn(over); return z.loadOf(z.contested.pools[pool].pay, &d, pool) }
 	return constraint{&z.prices[pool], load, target, z.scale(max(z.poolLoad(&oneOfEach, pool), 1e-3))}
 }
 
@@ -218,9 +224,12 @@ func (c constraint) clear(within float64, raiseOnly bool) (moved bool) {
 // pricesAfterLoss returns a pool's price at each fraction of its supply, with other prices as they are.
 func (z *zone) pricesAfterLoss(pool int) []float64 {
 	price := z.prices[pool]
+	if z.coarse == nil {
+		z.coarse = z.newTally(z.own.bids, lossCurveStride)
+	}
 	curve := make([]float64, lossCurvePoints)
 	for i := lossCurvePoints - 1; i >= 0; i-- {
-		z.poolConstraint(pool, z.Pools[pool]*max(float64(i), 0.25)/lossCurvePoints, lossCurveStride).clear(curveTolerance, true)
+		z.poolConstraint(pool, z.Pools[pool]*max(float64(i), 0.25)/lossCurvePoints, z.coarse).clear(curveTolerance, true)
 		curve[i] = z.prices[pool]
 	}
 	z.prices[pool] = price

@@ -205,6 +205,7 @@ func (m *Market) writeMeans(pool int) {
 // and sets what explored work bids.
 func (m *Market) writeCoverage() {
 	d := m.demand()
+	m.countWins()
 	for p, plan := range m.terms.Plans {
 		plan.ExploreBid = exploreBid * max(ratio(d.gain[p], d.units[p]), m.goingRate(p), ratio(m.meanGain, m.meanSize))
 	}

@@ -1,6 +1,10 @@
 package market
 
-import "time"
+import (
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/client/choose"
+)
 
 // The sample.
 const (
@@ -51,7 +55,7 @@ const (
 	tieBand = 0.15
 	// Shards are priced exactly at shardLevels levels of headroom, and interpolated
 	// between. The sample is spread over shardTiers quantiles of their prices.
-	shardLevels, shardTiers = 5, 32
+	shardLevels, shardTiers = 5, choose.Tiers
 	// A lossCurve has lossCurvePoints points, and is drawn from every lossCurveStride'th offer.
 	// It is redrawn every lossCurveEvery, and when the supply has moved by lossCurveChange.
 	lossCurvePoints, lossCurveStride = 8, 3

@@ -54,12 +54,14 @@ type zone struct {
 	*Market
 	Zone
 	quotes
-	// own is its part of the sample, in which a bid stands for perShare times its share in requests a second.
-	own      []*bid
-	perShare float64
-	// few is its own offers, if they are too few to be its part. A limited zone's prices must hold for them too.
-	few []*bid
-	// wins is the requests a second that win each plan at the latest prices, by segment.
+	// own is its part of the sample.
+	own *tally
+	// few is its own offers, if they are too few to be its part, or else nil. A limited zone's prices must hold for them too.
+	few *tally
+	// coarse is a part of own, for loss curves, and bySegment has all zones' bids of each segment. They are made when first needed.
+	coarse    *tally
+	bySegment map[int]*tally
+	// wins is the requests a second that win each plan at the final prices, by segment.
 	wins [][choose.MaxPlans]float64
 
 	// tiers holds a sharded pool's prices, at evenly spaced quantiles of its
@@ -89,14 +91,6 @@ type tier struct {
 	price float64
 }
 
-// demand is what a sample takes at some prices, per second and by plan.
-type demand struct {
-	units          [choose.MaxPlans]float64 // the size that gates are asked to run
-	asked          [choose.MaxPlans]float64 // and to book, which is what a shard's price holds down
-	gain, attempts [choose.MaxPlans]float64
-	standby        [choose.MaxPlans]float64 // the further attempts that there would be if every booking failed
-}
-
 // enter replaces the zones, which keep their quotes.
 func (m *Market) enter(zones []Zone) {
 	old, parts := m.zones, max(min(len(zones), sampleParts, len(m.bids)/leastPart), 1)
@@ -107,7 +101,7 @@ func (m *Market) enter(zones []Zone) {
 		from[b.offer.From] = append(from[b.offer.From], b)
 	}
 	for n, supply := range zones {
-		z := &zone{Market: m, Zone: supply, wins: make([][choose.MaxPlans]float64, len(m.segments))}
+		z := &zone{Market: m, Zone: supply, bySegment: map[int]*tally{}}
 		z.Pools, z.Shards = slices.Clone(z.Pools), slices.Clone(z.Shards)
 		for i, shards := range z.Shards {
 			z.Shards[i] = slices.Clone(shards)
@@ -115,24 +109,19 @@ func (m *Market) enter(zones []Zone) {
 		if i := slices.IndexFunc(old, func(o *zone) bool { return o.Name == z.Name }); len(old) > 0 {
 			z.quotes = old[max(i, 0)].quotes
 		}
-		if z.own = from[z.Name]; len(z.own) < leastOwn {
-			z.few, z.own = z.own, nil
+		own := from[z.Name]
+		if len(own) < leastOwn {
+			if len(own) > 0 {
+				z.few = m.newTally(own, 1)
+			}
+			own = make([]*bid, 0, len(m.bids)/parts+1)
 			for i := n % parts; i < len(m.bids); i += parts {
-				z.own = append(z.own, &m.bids[i])
+				own = append(own, &m.bids[i])
 			}
 		}
-		z.sample(z.own, z.few, z.Rate)
+		z.own = m.newTally(own, 1)
 		m.zones = append(m.zones, z)
 	}
-}
-
-// sample has some bids stand for so many requests a second.
-func (z *zone) sample(own, few []*bid, rate float64) {
-	var share float64
-	for _, b := range own {
-		share += b.share
-	}
-	z.own, z.few, z.perShare = own, few, ratio(rate, share)
 }
 
 // Zones returns what the zones were last solved for.
@@ -159,92 +148,27 @@ func (z *zone) pricesAt(tier int) choose.Prices {
 	return prices
 }
 
-// charges returns what each tier pays.
-func (z *zone) charges() (charges [shardTiers]choose.Charges) {
-	for tier := range charges {
-		prices := z.pricesAt(tier)
-		z.compiled.Charge(&prices, &charges[tier])
+// charges returns what each tier pays, or what all do. It holds until the market's next call.
+func (z *zone) charges() []choose.Charges {
+	charges := z.charged[:1]
+	if slices.ContainsFunc(z.tiers[:len(z.terms.Pools)], func(tiers *[shardTiers]tier) bool { return tiers != nil }) {
+		charges = z.charged[:]
 	}
-	return charges
-}
-
-// demand runs every stride'th bid at the present prices. It also sets wins.
-func (z *zone) demand(stride int) (d demand) {
-	charges := z.charges()
-	clear(z.wins)
-	for i := 0; i < len(z.own); i += stride {
-		b := z.own[i]
-		charged, terms := &charges[i%shardTiers], z.terms.Segments[b.Segment]
-		p := z.compiled.Best(&b.Bid, charged, terms.Bar)
-		if p < 0 {
-			continue
-		}
-		wins, attempted, rate := &z.wins[b.Segment], &z.segments[b.Segment].attempted, b.share*z.perShare*float64(stride)
-		wins[p] += rate
-		served := b.Options[p].Served
-		load := rate * min(served/fullLoadServed, 1)
-		d.asked[p] += load * attempted[p] * z.size(b, p)
-		if second, booked := z.compiled.Booked(p, &b.Bid, charged, terms.Bar); booked {
-			if load = rate * served; second >= 0 {
-				wins[second] += rate - load
-				d.standby[second] += load * attempted[second]
-				z.add(&d, b, second, (rate-load)*attempted[second])
+	prices := z.meanPrices()
+	for tier := range charges {
+		moved := tier == 0
+		for pool, tiers := range z.tiers[:len(z.terms.Pools)] {
+			if tiers != nil {
+				moved, prices.Pools[pool] = moved || prices.Pools[pool] != tiers[tier].price, tiers[tier].price
 			}
 		}
-		z.add(&d, b, p, load*attempted[p])
-		if dark := z.compiled.Dark(&b.Bid, charged, terms.Bar); dark >= 0 && dark != p {
-			held := rate * terms.Plans[p].Holdout
-			wins[dark] += held
-			z.add(&d, b, dark, held*attempted[dark])
+		if moved {
+			z.compiled.Charge(&prices, &charges[tier])
+		} else {
+			charges[tier] = charges[tier-1]
 		}
 	}
-	for s := range z.wins {
-		for p := range z.terms.Plans {
-			d.attempts[p] += z.wins[s][p] * z.segments[s].attempted[p]
-		}
-	}
-	if len(z.few) > 0 && z.Limited {
-		its := z.demandOfFew()
-		for p := range z.terms.Plans {
-			d.units[p], d.asked[p] = max(d.units[p], its.units[p]), max(d.asked[p], its.asked[p])
-		}
-	}
-	return d
-}
-
-func (z *zone) demandOfFew() demand {
-	alone := z.scratch()
-	alone.sample(z.few, nil, z.Rate)
-	return alone.demand(1)
-}
-
-// totalDemand is that of some zones together. A zone that is priced for the fleet's mix hides most of what only it asks for,
-// and its own offers may be too few to trust. So the sum is taken both ways, and the larger one counts.
-func totalDemand(zones []*zone) demand {
-	var priced, own demand
-	plus := func(a, b float64) float64 { return a + b }
-	for _, z := range zones {
-		d := z.demand(1)
-		if priced.combine(&d, plus); len(z.few) > 0 {
-			d = z.demandOfFew()
-		}
-		own.combine(&d, plus)
-	}
-	priced.combine(&own, math.Max)
-	return priced
-}
-
-func (d *demand) combine(other *demand, by func(a, b float64) float64) {
-	for p := range d.units {
-		d.units[p], d.asked[p] = by(d.units[p], other.units[p]), by(d.asked[p], other.asked[p])
-		d.gain[p], d.attempts[p] = by(d.gain[p], other.gain[p]), by(d.attempts[p], other.attempts[p])
-		d.standby[p] = by(d.standby[p], other.standby[p])
-	}
-}
-
-func (m *Market) add(d *demand, b *bid, plan int, rate float64) {
-	d.units[plan] += rate * m.size(b, plan)
-	d.gain[plan] += rate * min(b.Options[plan].Value, m.mostValue)
+	return charges
 }
 
 // poolLoad is the CPU-milliseconds per second that some units of each plan put on a pool.

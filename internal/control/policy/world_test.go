@@ -53,6 +53,8 @@ type world struct {
 	gates   []Gate
 	meters  map[Gate]*meter.Gate
 
+	thought time.Duration // the real time that the Brain has taken, for benchmarks
+
 	// Knobs.
 	rate         float64
 	advised      bool // demand curves are drawn
@@ -268,8 +270,10 @@ func (w *world) exchange() {
 	if w.ungoverned {
 		w.brain.scope = governor.NewScope(reportCovers)
 	}
-	w.brain.Report(w.now, relay.Drain())
-	if w.out = w.brain.Advance(w.now); w.out.Save != nil {
+	report, began := relay.Drain(), time.Now()
+	w.brain.Report(w.now, report)
+	w.out = w.brain.Advance(w.now)
+	if w.thought += time.Since(began); w.out.Save != nil {
 		w.saved = w.out.Save
 	}
 	if w.advised {
