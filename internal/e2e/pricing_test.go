@@ -45,7 +45,7 @@ func startSlowPricing(t *testing.T) *slowPricing {
 	check := fatalOnError(t)
 	check(nil, err)
 	t.Cleanup(func() { _ = s.Close() })
-	c.gate, err = gate.New(gate.Config{Pool: "model", Slots: 32, Relays: []string{s.RelayAddr()}, Logger: silent})
+	c.gate, err = gate.New(gate.Config{Pool: "model", Slots: 32, NoInterceptors: true, Relays: []string{s.RelayAddr()}, Logger: silent})
 	check(nil, err)
 	t.Cleanup(func() { _ = c.gate.Close() })
 	c.gate.HandleOpaque(func(context.Context, string, []byte) ([]byte, error) { return nil, nil })
