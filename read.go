@@ -12,7 +12,7 @@ import (
 // A missing key is an answer, so return no error for it. Read in calls no larger than a large baseline's, one after another.
 //
 // Outside a plan it only calls read. Wrap baseline's reads too, so that Ebb learns which endpoints share the store.
-// The packages ebbredis, ebbgrpc and ebbhttp have adapters that call it for you.
+// For go-redis, gRPC and HTTP, use Store in ebbredis, ebbgrpc or ebbhttp instead.
 func Read[T any](ctx context.Context, store string, read func(context.Context) (T, error)) (value T, err error) {
 	err = client.Read(ctx, store, func() (err error) {
 		value, err = read(ctx)

@@ -7,7 +7,6 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
 	"github.com/lanternfeed/ebb/gate"
@@ -16,49 +15,71 @@ import (
 	"github.com/lanternfeed/ebb/internal/wire/lanewire"
 )
 
-// Store returns one connection, for baseline and plans alike, to a gRPC service that the configuration
-// lists as a pool of the kind store. Each unary call is one ebb.Read. Those of plans go through forPlans, a second
-// connection to the same servers, so they take none of baseline's streams or flow control. Do not put Client on that one.
+// Store returns baseline's connection to a gRPC service that the configuration lists as a pool of the kind store.
+// Plans use its ForPlans, which calls through a second connection to the same data. Do not put Client on that one.
+// A plan's call on baseline's connection is made as any other, but fails the plan, which then rests.
 //
-// Any error but NotFound fails the plan. A plan cannot open streams.
-func Store(name string, baseline, forPlans grpc.ClientConnInterface) grpc.ClientConnInterface {
-	return storeConn{name, baseline, forPlans}
+//	store := ebbgrpc.Store("features", conn, secondConn)
+//	features, planFeatures := pb.NewFeaturesClient(store), pb.NewFeaturesClient(store.ForPlans())
+func Store(name string, baseline, forPlans grpc.ClientConnInterface) *StoreConn {
+	return &StoreConn{client.NewStore(name, "the ForPlans connection of ebbgrpc.Store"), baseline, forPlans}
 }
 
-type storeConn struct {
-	name               string
+// StoreConn is baseline's way to a store.
+type StoreConn struct {
+	store              *client.Store
 	baseline, forPlans grpc.ClientConnInterface
 }
 
-func (c storeConn) Invoke(ctx context.Context, method string, in, out any, opts ...grpc.CallOption) error {
-	conn, isExtra, withPeer := c.baseline, gate.IsExtra(ctx), opts
-	var server peer.Peer
-	if isExtra {
-		conn, withPeer = c.forPlans, append(slices.Clip(opts), grpc.Peer(&server))
-	}
-	var notFound error
-	unsent := false
-	err := client.Read(ctx, c.name, func() error {
-		err := conn.Invoke(ctx, method, in, out, withPeer...)
-		unsent = status.Code(err) == codes.Unavailable && server.Addr == nil
-		if status.Code(err) == codes.NotFound {
-			notFound, err = err, nil
-		}
-		return err
+// Invoke implements grpc.ClientConnInterface.
+func (c *StoreConn) Invoke(ctx context.Context, method string, in, out any, opts ...grpc.CallOption) (answer error) {
+	_ = c.store.OnBaselines(ctx, func(ctx context.Context) error {
+		answer = c.baseline.Invoke(ctx, method, in, out, opts...)
+		return failureOf(answer)
 	})
-	if isExtra && unsent { // Baseline may be waiting for detached work, and its own connection may be sound.
-		return extra.Trespass(ctx, err, func() error { return c.baseline.Invoke(ctx, method, in, out, opts...) })
-	}
-	return cmp.Or(err, notFound)
+	return answer
 }
 
-func (c storeConn) NewStream(ctx context.Context, desc *grpc.StreamDesc, method string, opts ...grpc.CallOption) (stream grpc.ClientStream, err error) {
+// NewStream implements grpc.ClientConnInterface.
+func (c *StoreConn) NewStream(ctx context.Context, desc *grpc.StreamDesc, method string, opts ...grpc.CallOption) (grpc.ClientStream, error) {
 	if !gate.IsExtra(ctx) {
 		return c.baseline.NewStream(ctx, desc, method, opts...)
 	}
-	err = extra.Trespass(ctx, lanewire.ErrNoStreams, func() (err error) {
-		stream, err = c.baseline.NewStream(ctx, desc, method, opts...)
-		return err
-	})
+	ctx, giveBack := c.store.Borrow(ctx)
+	stream, err := c.baseline.NewStream(ctx, desc, method, append(slices.Clip(opts), grpc.OnFinish(func(error) { giveBack() }))...)
+	if err != nil {
+		giveBack()
+	}
 	return stream, err
+}
+
+// ForPlans returns the connection that plans use. Each unary call waits for its plan's turn,
+// and any error but NotFound fails the plan. A plan cannot open streams.
+func (c *StoreConn) ForPlans() grpc.ClientConnInterface { return plansConn{c.store, c.forPlans} }
+
+type plansConn struct {
+	store *client.Store
+	conn  grpc.ClientConnInterface
+}
+
+func (c plansConn) Invoke(ctx context.Context, method string, in, out any, opts ...grpc.CallOption) (answer error) {
+	failure := c.store.OnPlans(ctx, func() error {
+		answer = c.conn.Invoke(ctx, method, in, out, opts...)
+		return failureOf(answer)
+	})
+	return cmp.Or(failure, answer)
+}
+
+func (c plansConn) NewStream(ctx context.Context, desc *grpc.StreamDesc, method string, opts ...grpc.CallOption) (grpc.ClientStream, error) {
+	if gate.IsExtra(ctx) {
+		return nil, extra.Refuse(ctx, lanewire.ErrNoStreams)
+	}
+	return c.conn.NewStream(ctx, desc, method, opts...)
+}
+
+func failureOf(answer error) error {
+	if status.Code(answer) == codes.NotFound {
+		return nil
+	}
+	return answer
 }

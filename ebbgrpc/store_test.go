@@ -2,7 +2,11 @@ package ebbgrpc_test
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"io"
 	"net"
+	"strings"
 	"testing"
 	"time"
 
@@ -17,8 +21,6 @@ import (
 	"github.com/lanternfeed/ebb/ebbgrpc"
 	"github.com/lanternfeed/ebb/ebbtest"
 	"github.com/lanternfeed/ebb/internal/client"
-	"github.com/lanternfeed/ebb/lane"
-	"github.com/lanternfeed/ebb/transport"
 )
 
 // namedConn answers with its name, and with the code that the request is.
@@ -27,7 +29,10 @@ type namedConn struct {
 	name string
 }
 
-func (c namedConn) Invoke(_ context.Context, _ string, in, out any, _ ...grpc.CallOption) error {
+func (c namedConn) Invoke(ctx context.Context, _ string, in, out any, _ ...grpc.CallOption) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
 	*out.(*string) = c.name
 	return status.Error(in.(codes.Code), "")
 }
@@ -35,11 +40,13 @@ func (c namedConn) Invoke(_ context.Context, _ string, in, out any, _ ...grpc.Ca
 func TestAStoreServesPlansOnTheirOwnConnection(t *testing.T) {
 	store := ebbgrpc.Store("features", namedConn{name: "baseline"}, namedConn{name: "plans"})
 	for code, want := range map[codes.Code]string{codes.OK: "plans OK", codes.NotFound: "plans NotFound", codes.Unavailable: "baseline Unavailable"} {
-		read := func(ctx context.Context) (from string, _ error) {
-			err := store.Invoke(ctx, "/test.Store/Get", code, &from)
-			return from + " " + status.Code(err).String(), nil
+		read := func(on grpc.ClientConnInterface) func(context.Context) (string, error) {
+			return func(ctx context.Context) (from string, _ error) {
+				err := on.Invoke(ctx, "/test.Store/Get", code, &from)
+				return from + " " + status.Code(err).String(), nil
+			}
 		}
-		if res, _ := ebb.Do(t.Context(), ebbtest.Enhanced(t, "deep", nil), ebb.Request{}, read, ebb.Plans[string]{"deep": read}); res.Value != want {
+		if res, _ := ebb.Do(t.Context(), ebbtest.Enhanced(t, "deep", nil), ebb.Request{}, read(store), ebb.Plans[string]{"deep": read(store.ForPlans())}); res.Value != want {
 			t.Errorf("got %+v, want %q", res, want)
 		}
 	}
@@ -52,7 +59,7 @@ func TestADetachedReadIsMadeAfterThePlansOwnTimeout(t *testing.T) {
 			own, cancel := context.WithTimeout(ctx, 20*time.Millisecond)
 			defer cancel()
 			// Two reads at once are a fan-out.
-			_ = client.Read(own, "features", func() error { return store.Invoke(own, "/test.Store/Get", codes.OK, new(string)) })
+			_ = client.Read(own, "features", func() error { return store.ForPlans().Invoke(own, "/test.Store/Get", codes.OK, new(string)) })
 			<-own.Done()
 			made <- store.Invoke(context.WithoutCancel(ctx), "/test.Store/Get", codes.OK, new(string))
 			return "deep", nil
@@ -62,62 +69,64 @@ func TestADetachedReadIsMadeAfterThePlansOwnTimeout(t *testing.T) {
 	}
 }
 
-// unavailable is a store that refuses each call that reaches it.
-func unavailable(any, grpc.ServerStream) error {
-	return status.Error(codes.Unavailable, "it may have run")
-}
+func base(context.Context) (string, error) { return "base", nil }
 
-func TestADetachedReadThatPlansCannotSendIsSentOnBaselinesConnection(t *testing.T) {
-	listener := bufconn.Listen(1 << 16)
-	server := grpc.NewServer(grpc.UnknownServiceHandler(unavailable))
-	go server.Serve(listener) //nolint:errcheck // It ends with Stop.
-	defer server.Stop()
-	for _, c := range []struct {
-		dead, detached bool
-		want           codes.Code
-	}{{true, true, codes.NotFound}, {true, false, codes.Unavailable}, {false, true, codes.Unavailable}} {
-		forPlans, err := grpc.NewClient("passthrough:///replica", grpc.WithTransportCredentials(insecure.NewCredentials()),
-			grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
-				if c.dead {
-					return nil, net.ErrClosed
-				}
-				return listener.DialContext(ctx)
-			}))
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer forPlans.Close()
-		store, got := ebbgrpc.Store("features", emptyStore{}, forPlans), make(chan error, 1)
-		res, _ := ebb.Do(t.Context(), ebbtest.Enhanced(t, "deep", nil), ebb.Request{}, func(context.Context) (string, error) { return "base", nil },
-			ebb.Plans[string]{"deep": func(ctx context.Context) (string, error) {
-				if c.detached {
-					ctx = context.WithoutCancel(ctx)
-				}
-				got <- store.Invoke(ctx, "/test.Store/Get", &emptypb.Empty{}, &emptypb.Empty{})
-				return "deep", nil
-			}})
-		if err := <-got; status.Code(err) != c.want || res.Value != "base" {
-			t.Errorf("%+v: the read got %v, and the reply is %q", c, err, res.Value)
-		}
-	}
-}
-
-func TestADetachedReadThatALaneCannotSendIsSentOnBaselinesConnection(t *testing.T) {
-	forPlans := lane.Dial(transport.Config{}, "127.0.0.1:0")
-	defer forPlans.Close()
-	store, got := ebbgrpc.Store("features", emptyStore{}, forPlans), make(chan error, 1)
-	res, _ := ebb.Do(t.Context(), ebbtest.Enhanced(t, "deep", nil), ebb.Request{}, func(context.Context) (string, error) { return "base", nil },
-		ebb.Plans[string]{"deep": func(ctx context.Context) (string, error) {
-			got <- store.Invoke(context.WithoutCancel(ctx), "/test.Store/Get", &emptypb.Empty{}, &emptypb.Empty{})
+func TestAPlansCallOnBaselinesConnectionIsMadeThereAndFailsThePlan(t *testing.T) {
+	store := ebbgrpc.Store("features", namedConn{name: "baseline"}, namedConn{name: "plans"})
+	for when, client := range map[string]*ebb.Client{"in time": ebbtest.Enhanced(t, "deep", nil), "too late": ebbtest.Late(t, "deep")} {
+		got := make(chan string, 3)
+		res, _ := ebb.Do(t.Context(), client, ebb.Request{}, base, ebb.Plans[string]{"deep": func(ctx context.Context) (string, error) {
+			for _, ctx := range []context.Context{ctx, ctx, context.WithoutCancel(ctx)} {
+				from := ""
+				_ = store.Invoke(ctx, "/test.Store/Get", codes.OK, &from)
+				got <- from
+			}
 			return "deep", nil
 		}})
-	if err := <-got; status.Code(err) != codes.NotFound || res.Value != "base" {
-		t.Errorf("the read got %v, and the reply is %q", err, res.Value)
+		if from := <-got + <-got + <-got; from != strings.Repeat("baseline", 3) || res.Value != "base" || when == "in time" && !strings.Contains(fmt.Sprint(res.Err), "ForPlans") {
+			t.Errorf("%s: got %+v, and answers from %q", when, res, from)
+		}
 	}
 }
 
-type emptyStore struct{ grpc.ClientConnInterface }
+func TestThePlansConnectionMakesNoCallOnceThePlanHasEnded(t *testing.T) {
+	forPlans, got := ebbgrpc.Store("features", nil, namedConn{name: "plans"}).ForPlans(), make(chan string, 1)
+	_, _ = ebb.Do(t.Context(), ebbtest.Late(t, "deep"), ebb.Request{}, base, ebb.Plans[string]{"deep": func(ctx context.Context) (from string, err error) {
+		err = forPlans.Invoke(context.WithoutCancel(ctx), "/test.Store/Get", codes.OK, &from)
+		got <- from
+		return from, err
+	}})
+	if from := <-got; from != "" {
+		t.Errorf("the call went to %s", from)
+	}
+}
 
-func (emptyStore) Invoke(context.Context, string, any, any, ...grpc.CallOption) error {
-	return status.Error(codes.NotFound, "")
+func TestNoPlanStartsWhileAnEarlierOneHasAStreamOfBaselines(t *testing.T) {
+	listener, finish := bufconn.Listen(1<<16), make(chan struct{})
+	server := grpc.NewServer(grpc.UnknownServiceHandler(func(any, grpc.ServerStream) error { <-finish; return nil }))
+	go server.Serve(listener) //nolint:errcheck // It ends with Stop.
+	defer server.Stop()
+	conn, err := grpc.NewClient("passthrough:///primary", grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return listener.DialContext(ctx) }))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	store, client, ended := ebbgrpc.Store("features", conn, nil), ebbtest.Enhanced(t, "deep", nil), make(chan error, 1)
+	offer := func(plan func(context.Context)) string {
+		res, _ := ebb.Do(t.Context(), client, ebb.Request{}, base, ebb.Plans[string]{"deep": func(ctx context.Context) (string, error) { plan(ctx); return "deep", nil }})
+		return res.Value
+	}
+	first := offer(func(ctx context.Context) {
+		stream, err := store.NewStream(ctx, &grpc.StreamDesc{ServerStreams: true}, "/test.Store/Watch")
+		if err == nil {
+			err = stream.RecvMsg(&emptypb.Empty{})
+		}
+		ended <- err
+	})
+	during := offer(func(context.Context) {})
+	close(finish)
+	if err, after := <-ended, offer(func(context.Context) {}); !errors.Is(err, io.EOF) || first+during+after != "basebasedeep" {
+		t.Errorf("the stream ended with %v, and the replies are %s, %s and %s", err, first, during, after)
+	}
 }

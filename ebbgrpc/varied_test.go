@@ -109,7 +109,7 @@ func TestVariedCallsAreTheSameForAPlanAsForBaseline(t *testing.T) {
 			res, _ := ebb.Do(t.Context(), client, ebb.Request{}, func(context.Context) (int, error) { return 0, nil }, ebb.Plans[int]{"deep": func(ctx context.Context) (int, error) {
 				conn := ebb.Stage(ctx, "model")
 				if isStore {
-					conn = ebbgrpc.Store("rows", nil, plain)
+					conn = ebbgrpc.Store("rows", nil, plain).ForPlans()
 				}
 				got, _ := callVariously(ctx, conn, seed)
 				told <- got

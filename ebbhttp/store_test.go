@@ -16,25 +16,63 @@ import (
 	"github.com/lanternfeed/ebb"
 	"github.com/lanternfeed/ebb/ebbhttp"
 	"github.com/lanternfeed/ebb/ebbtest"
+	"github.com/lanternfeed/ebb/gate"
 )
 
 // startStore returns a read of a store that answers with the caller's address. It drops every error.
+// A plan reads through the plans' transport, unless the path is /shared.
 func startStore(t *testing.T, first http.HandlerFunc) func(ctx context.Context, path string) (string, error) {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		first(w, r)
 		_, _ = io.WriteString(w, r.RemoteAddr)
 	}))
-	client := &http.Client{Transport: ebbhttp.Store("features", &http.Transport{MaxConnsPerHost: 1})}
+	store := ebbhttp.Store("features", &http.Transport{MaxConnsPerHost: 1})
 	t.Cleanup(server.Close)
-	t.Cleanup(client.CloseIdleConnections)
+	t.Cleanup(store.CloseIdleConnections)
 	return func(ctx context.Context, path string) (string, error) {
 		var body []byte
+		client := ownClient(ctx, store)
+		if path == "/shared" {
+			client.Transport = store
+		}
 		r, _ := http.NewRequestWithContext(ctx, http.MethodGet, server.URL+path, nil)
 		if resp, err := client.Do(r); err == nil {
 			body, _ = io.ReadAll(resp.Body)
 			_ = resp.Body.Close()
 		}
 		return string(body), nil
+	}
+}
+
+func ownClient(ctx context.Context, store *ebbhttp.StoreTransport) *http.Client {
+	if gate.IsExtra(ctx) {
+		return &http.Client{Transport: store.ForPlans()}
+	}
+	return &http.Client{Transport: store}
+}
+
+func TestNoPlanStartsUntilAnEarlierOneHasReadItsAnswerOnBaselinesTransport(t *testing.T) {
+	sent, finish, got := make(chan struct{}), make(chan struct{}), make(chan string, 1)
+	read := startStore(t, func(w http.ResponseWriter, _ *http.Request) {
+		_ = http.NewResponseController(w).Flush()
+		close(sent)
+		<-finish
+	})
+	client := ebbtest.Enhanced(t, "deep", nil)
+	offer := func(plan func(context.Context)) string {
+		res, _ := ebb.Do(t.Context(), client, ebb.Request{}, func(context.Context) (string, error) { return "base", nil },
+			ebb.Plans[string]{"deep": func(ctx context.Context) (string, error) { plan(ctx); return "deep", nil }})
+		return res.Value
+	}
+	first := offer(func(ctx context.Context) {
+		body, _ := read(ctx, "/shared")
+		got <- body
+	})
+	<-sent
+	during := offer(func(context.Context) {})
+	close(finish)
+	if body, after := <-got, offer(func(context.Context) {}); body == "" || first+during+after != "basebasedeep" {
+		t.Errorf("the plan read %q, and the replies are %s, %s and %s", body, first, during, after)
 	}
 }
 
@@ -136,7 +174,7 @@ func TestDetachedWorkGetsAnAnswerThatFailsItsPlan(t *testing.T) {
 		res, _ := ebb.Do(t.Context(), ebbtest.Enhanced(t, "deep", nil), ebb.Request{}, func(context.Context) (string, error) { return "base", nil },
 			ebb.Plans[string]{"deep": func(ctx context.Context) (string, error) {
 				for range cap(sizes) {
-					body, _ := read(context.WithoutCancel(ctx), "/")
+					body, _ := read(context.WithoutCancel(ctx), "/shared")
 					sizes <- len(body)
 				}
 				return "deep", nil
@@ -164,7 +202,7 @@ func TestADetachedReadEndsWithItsOwnContext(t *testing.T) {
 				own, end := limit(context.WithoutCancel(ctx))
 				ends <- end
 				defer func(began time.Time) { got <- time.Since(began) }(time.Now())
-				return read(own, "/")
+				return read(own, "/shared")
 			}})
 		if took := <-got; took >= time.Second {
 			t.Errorf("%s ended the read after %v", name, took)
@@ -184,10 +222,10 @@ func TestPlansReadAnHTTP2StoreOnConnectionsOfTheirOwn(t *testing.T) {
 		baseline := &http.Transport{}
 		configure(baseline)
 		baseline.TLSClientConfig.RootCAs = server.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs
-		client := &http.Client{Transport: ebbhttp.Store("features", baseline)}
+		store := ebbhttp.Store("features", baseline)
 		get := func(ctx context.Context) (string, error) {
 			r, _ := http.NewRequestWithContext(ctx, http.MethodGet, server.URL, nil)
-			resp, err := client.Do(r)
+			resp, err := ownClient(ctx, store).Do(r)
 			if err != nil {
 				return "", err
 			}
@@ -200,6 +238,6 @@ func TestPlansReadAnHTTP2StoreOnConnectionsOfTheirOwn(t *testing.T) {
 		if err != nil || res.Label != ebb.Enhanced || !strings.HasPrefix(res.Value, "HTTP/2") || res.Value == from {
 			t.Errorf("configured %s: got %+v and %v, and baseline read from %s", name, res, err, from)
 		}
-		client.CloseIdleConnections()
+		store.CloseIdleConnections()
 	}
 }

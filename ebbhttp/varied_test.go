@@ -63,7 +63,7 @@ func answerVariously(w http.ResponseWriter, r *http.Request) {
 func TestVariedCallsAreTheSameForAPlanAsForBaseline(t *testing.T) {
 	plain := httptest.NewServer(http.HandlerFunc(answerVariously))
 	defer plain.Close()
-	store := &http.Client{Transport: Store("rows", &http.Transport{})}
+	store := &http.Client{Transport: Store("rows", &http.Transport{}).ForPlans()}
 	defer store.CloseIdleConnections()
 	for way, client := range map[string]*http.Client{"a stage": model, "a store": store} {
 		res, err := runAsPlan(t, answerVariously, func(ctx context.Context) (string, error) {

@@ -2,9 +2,11 @@ package ebbredis_test
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -15,7 +17,7 @@ import (
 	"github.com/lanternfeed/ebb/ebbtest"
 )
 
-// startRedis returns a hooked client with one connection, and the client for plans. The key "k" holds "v".
+// startRedis returns baseline's client and the plans', each with one connection. The key "k" holds "v".
 func startRedis(t *testing.T) (rdb, forPlans *redis.Client) {
 	if _, err := exec.LookPath("redis-server"); err != nil {
 		t.Skip("redis-server is not installed")
@@ -46,7 +48,7 @@ func do(ctx context.Context, t *testing.T, baseline, plan func(context.Context) 
 }
 
 func TestOnlyRealErrorsFailAPlan(t *testing.T) {
-	rdb, _ := startRedis(t)
+	_, rdb := startRedis(t)
 	piped := func(pipe redis.Pipeliner, last ...any) func(context.Context) string {
 		return func(ctx context.Context) string {
 			missing, found := pipe.Get(ctx, "missing"), pipe.Get(ctx, "k")
@@ -59,11 +61,8 @@ func TestOnlyRealErrorsFailAPlan(t *testing.T) {
 		plan func(context.Context) string
 		want string
 	}{
-		"a key":         {func(ctx context.Context) string { return rdb.Get(ctx, "k").Val() }, "v"},
-		"a missing key": {func(ctx context.Context) string { return rdb.Get(ctx, "missing").Err().Error() }, redis.Nil.Error()},
-		"a new script": {func(ctx context.Context) string {
-			return redis.NewScript("return 's'").Run(ctx, rdb, nil).Val().(string)
-		}, "s"},
+		"a key":          {func(ctx context.Context) string { return rdb.Get(ctx, "k").Val() }, "v"},
+		"a missing key":  {func(ctx context.Context) string { return rdb.Get(ctx, "missing").Err().Error() }, redis.Nil.Error()},
 		"a pipeline":     {piped(rdb.Pipeline(), "ping"), "v"},
 		"a transaction":  {piped(rdb.TxPipeline(), "ping"), "v"},
 		"an error":       {func(ctx context.Context) string { return rdb.HGet(ctx, "k", "f").Val() }, "base"},
@@ -86,7 +85,7 @@ func TestAnAbandonedReadTakesAndSpoilsNothing(t *testing.T) {
 		}
 		return rdb.Get(ctx, "k").Val()
 	}, func(ctx context.Context) string {
-		read <- rdb.BLPop(pastDeadline{ctx}, time.Minute, "list").Err()
+		read <- forPlans.BLPop(pastDeadline{ctx}, time.Minute, "list").Err()
 		return "deep"
 	})
 	rdb.RPush(t.Context(), "list", "x")
@@ -102,36 +101,63 @@ func (pastDeadline) Deadline() (time.Time, bool) { return time.Now(), true }
 
 func base(context.Context) string { return "base" }
 
-// onlyOutsidePlans checks that get fails a plan, and still reads "v" for baseline and for detached work.
-func onlyOutsidePlans(t *testing.T, get func(context.Context) string) {
+// failsAPlanButIsMade checks that get, a call on baseline's client, fails a plan. It must still read "v" for the plan, also when detached.
+func failsAPlanButIsMade(t *testing.T, get func(context.Context) string) {
 	t.Helper()
-	got := make(chan [2]string, 1)
-	res := do(t.Context(), t, get, func(ctx context.Context) string {
-		got <- [2]string{get(ctx), get(context.WithoutCancel(ctx))}
+	got := make(chan [3]string, 1)
+	res := do(t.Context(), t, base, func(ctx context.Context) string {
+		got <- [3]string{get(ctx), get(ctx), get(context.WithoutCancel(ctx))}
 		return "deep"
 	})
-	if read := <-got; res.Value != "v" || read != [2]string{"", "v"} {
-		t.Errorf("got %+v, and the plan and its detached work read %q", res, read)
+	if read := <-got; res.Value != "base" || !strings.Contains(fmt.Sprint(res.Err), "the second client") || read != [3]string{"v", "v", "v"} {
+		t.Errorf("got %+v, and the plan read %q", res, read)
 	}
 }
 
-func TestAPlanCannotUseASingleConnection(t *testing.T) {
+// isRefused checks that get, a call on the plans' client, fails a plan and reads nothing, also when detached.
+func isRefused(t *testing.T, get func(context.Context) string) {
+	t.Helper()
+	got := make(chan string, 1)
+	res := do(t.Context(), t, base, func(ctx context.Context) string {
+		got <- get(ctx) + get(context.WithoutCancel(ctx))
+		return "deep"
+	})
+	if read := <-got; res.Value != "base" || read != "" {
+		t.Errorf("got %+v, and the plan read %q", res, read)
+	}
+}
+
+func TestADerivedClientIsTreatedAsItsParentIs(t *testing.T) {
 	rdb, forPlans := startRedis(t)
-	onlyOutsidePlans(t, func(ctx context.Context) string {
-		conn := rdb.Conn()
-		defer conn.Close()
-		return conn.Get(ctx, "k").Val()
-	})
-	onlyOutsidePlans(t, func(ctx context.Context) string {
-		get := redis.NewStringCmd(ctx, "get", "k")
-		_ = rdb.Watch(ctx, func(tx *redis.Tx) error {
-			_, err := tx.TxPipelined(ctx, func(pipe redis.Pipeliner) error { return pipe.Process(ctx, get) })
-			return err
-		})
-		return get.Val()
-	})
-	if n := forPlans.PoolStats().TotalConns; n != 0 {
-		t.Errorf("the plans' pool has %d connections", n)
+	for name, read := range map[string]func(context.Context, *redis.Client, *redis.StringCmd){
+		"itself": func(ctx context.Context, c *redis.Client, cmd *redis.StringCmd) { _ = c.Process(ctx, cmd) },
+		"Conn": func(ctx context.Context, c *redis.Client, cmd *redis.StringCmd) {
+			conn := c.Conn()
+			defer conn.Close()
+			_ = conn.Process(ctx, cmd)
+		},
+		"Watch": func(ctx context.Context, c *redis.Client, cmd *redis.StringCmd) {
+			_ = c.Watch(ctx, func(tx *redis.Tx) error {
+				_, err := tx.TxPipelined(ctx, func(pipe redis.Pipeliner) error { return pipe.Process(ctx, cmd) })
+				return err
+			})
+		},
+		"WithTimeout": func(ctx context.Context, c *redis.Client, cmd *redis.StringCmd) {
+			_ = c.WithTimeout(time.Minute).Process(ctx, cmd)
+		},
+	} {
+		on := func(c *redis.Client, args ...any) func(context.Context) string {
+			return func(ctx context.Context) string {
+				cmd := redis.NewStringCmd(ctx, args...)
+				read(ctx, c, cmd)
+				return cmd.Val()
+			}
+		}
+		failsAPlanButIsMade(t, on(rdb, "get", "k"))
+		good, failed := do(t.Context(), t, base, on(forPlans, "get", "k")), do(t.Context(), t, base, on(forPlans, "hget", "k", "f"))
+		if good.Value != "v" || failed.Value != "base" {
+			t.Errorf("%s: got %+v, and after an error %+v", name, good, failed)
+		}
 	}
 }
 
@@ -144,14 +170,14 @@ func (idleHook) ProcessPipelineHook(next redis.ProcessPipelineHook) redis.Proces
 }
 
 func TestOtherHooksMayBeAddedLater(t *testing.T) {
-	rdb, _ := startRedis(t)
+	_, rdb := startRedis(t)
 	rdb.AddHook(idleHook{})
 	if res := do(t.Context(), t, base, func(ctx context.Context) string { return rdb.Get(ctx, "k").Val() }); res.Value != "v" {
 		t.Errorf("got %+v", res)
 	}
 }
 
-func TestAPlanCannotUseAShardsOwnClient(t *testing.T) {
+func TestAShardsClientIsTreatedAsItsParentIs(t *testing.T) {
 	rdb, _ := startRedis(t)
 	dial := func(ctx context.Context, _, _ string) (net.Conn, error) {
 		return new(net.Dialer).DialContext(ctx, "unix", rdb.Options().Addr)
@@ -174,14 +200,15 @@ func TestAPlanCannotUseAShardsOwnClient(t *testing.T) {
 		for _, usedBefore := range []bool{false, true} {
 			all, forPlans := open(), open()
 			t.Cleanup(func() { _, _ = all.Close(), forPlans.Close() })
-			get := func(ctx context.Context) string { return all.Get(ctx, "k").Val() }
+			get := func(ctx context.Context) string { return forPlans.Get(ctx, "k").Val() }
 			if usedBefore {
 				get(t.Context())
+				all.Get(t.Context(), "k")
 			}
 			ebbredis.Store("features", all, forPlans)
 			if res := do(t.Context(), t, base, func(ctx context.Context) string {
 				read := get(ctx)
-				for _, pipe := range []redis.Pipeliner{all.Pipeline(), all.TxPipeline()} {
+				for _, pipe := range []redis.Pipeliner{forPlans.Pipeline(), forPlans.TxPipeline()} {
 					cmd := pipe.Get(ctx, "k")
 					_, _ = pipe.Exec(ctx)
 					read += cmd.Val()
@@ -190,20 +217,26 @@ func TestAPlanCannotUseAShardsOwnClient(t *testing.T) {
 			}); res.Value != "vvv" {
 				t.Errorf("%T: got %+v", all, res)
 			}
-			onlyOutsidePlans(t, func(ctx context.Context) string { return subscribe(ctx, all) })
-			onlyOutsidePlans(t, func(ctx context.Context) (value string) {
-				_ = all.ForEachShard(ctx, func(ctx context.Context, shard *redis.Client) error {
-					value = shard.Get(ctx, "k").Val()
-					return nil
-				})
-				return value
-			})
+			onShards := func(c sharded, args ...any) func(context.Context) string {
+				return func(ctx context.Context) (value string) {
+					_ = c.ForEachShard(ctx, func(ctx context.Context, shard *redis.Client) error {
+						value, _ = shard.Do(ctx, args...).Text()
+						return nil
+					})
+					return value
+				}
+			}
+			failsAPlanButIsMade(t, func(ctx context.Context) string { return all.Get(ctx, "k").Val() })
+			failsAPlanButIsMade(t, func(ctx context.Context) string { return subscribe(ctx, all) })
+			failsAPlanButIsMade(t, onShards(all, "get", "k"))
+			isRefused(t, func(ctx context.Context) string { return subscribe(ctx, forPlans) })
+			isRefused(t, onShards(forPlans, "hget", "k", "f"))
 		}
 	}
 }
 
 func TestAScriptThatNeverRanFailsThePlan(t *testing.T) {
-	rdb, _ := startRedis(t)
+	_, rdb := startRedis(t)
 	script := redis.NewScript("return 's'")
 	for name, run := range map[string]func(context.Context){
 		"in a pipeline": func(ctx context.Context) {
@@ -224,9 +257,10 @@ func TestAScriptThatNeverRanFailsThePlan(t *testing.T) {
 	}
 }
 
-func TestASubscriptionFailsThePlanAndIsNotMade(t *testing.T) {
-	rdb, _ := startRedis(t)
-	onlyOutsidePlans(t, func(ctx context.Context) string { return subscribe(ctx, rdb) })
+func TestASubscriptionFailsThePlan(t *testing.T) {
+	rdb, forPlans := startRedis(t)
+	isRefused(t, func(ctx context.Context) string { return subscribe(ctx, forPlans) })
+	failsAPlanButIsMade(t, func(ctx context.Context) string { return subscribe(ctx, rdb) })
 }
 
 // subscribe returns "v" if the server has confirmed a subscription.
@@ -269,16 +303,15 @@ func TestAReadThatIsAbandonedInAHandshakeIsNeverSent(t *testing.T) {
 	ctx, abandon := context.WithCancel(t.Context())
 	defer abandon()
 	rdb := redis.NewClient(&redis.Options{Network: "unix", Addr: server.Options().Addr})
-	forPlans := redis.NewClient(&redis.Options{Network: "unix", Addr: server.Options().Addr, OnConnect: func(ctx context.Context, _ *redis.Conn) error {
+	forPlans := redis.NewClient(&redis.Options{Network: "unix", Addr: server.Options().Addr, OnConnect: func(context.Context, *redis.Conn) error {
 		abandon()
-		<-ctx.Done()
 		return nil
 	}})
 	t.Cleanup(func() { _, _ = rdb.Close(), forPlans.Close() })
 	ebbredis.Store("features", rdb, forPlans)
 	read := make(chan string, 1)
 	do(ctx, t, base, func(ctx context.Context) string {
-		read <- rdb.Get(ctx, "k").Val()
+		read <- forPlans.Get(ctx, "k").Val()
 		return "deep"
 	})
 	if <-read == "v" {

@@ -5,42 +5,72 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"strings"
+	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/redis/go-redis/v9"
 
 	"github.com/lanternfeed/ebb/ebbredis"
+	"github.com/lanternfeed/ebb/internal/base/extra"
 )
 
-func TestAPlanCannotUseAClientWithAnotherTimeout(t *testing.T) {
-	rdb, _ := startRedis(t)
-	onlyOutsidePlans(t, func(ctx context.Context) string { return rdb.WithTimeout(time.Minute).Get(ctx, "k").Val() })
+func TestAPlanThatLacksItsScriptLoadsItForTheNext(t *testing.T) {
+	_, forPlans := startRedis(t)
+	script := redis.NewScript("return 's'")
+	run := func(ctx context.Context) string { return fmt.Sprint(script.Run(ctx, forPlans, nil).Val()) }
+	first, next := do(t.Context(), t, base, run), do(t.Context(), t, base, run)
+	if first.Value != "base" || !strings.Contains(fmt.Sprint(first.Err), "NOSCRIPT") || next.Value != "s" {
+		t.Errorf("got %+v, and then %+v", first, next)
+	}
 }
 
-func TestAScriptMustRunForTheKeysThatLackedIt(t *testing.T) {
-	rdb, _ := startRedis(t)
-	script := redis.NewScript("return KEYS[1] .. ARGV[1]")
-	for again, want := range map[[2]string]string{{"a", "1"}: "a1", {"b", "1"}: "base", {"a", "2"}: "base"} {
-		rdb.ScriptFlush(t.Context())
-		if res := do(t.Context(), t, base, func(ctx context.Context) string {
-			script.EvalSha(ctx, rdb, []string{"a"}, "1")
-			return fmt.Sprint(script.Eval(ctx, rdb, again[:1], again[1]).Val())
-		}); res.Value != want {
-			t.Errorf("%v: got %+v, want %q", again, res, want)
+// go-redis lets such a read run on, and returns no error.
+func TestAReadThatOutlastsItsTimeoutFailsThePlanWithoutContextTimeoutEnabled(t *testing.T) {
+	server, _ := startRedis(t)
+	for _, late := range []bool{false, true} {
+		var expire func()
+		forPlans := closing(t, redis.NewClient(&redis.Options{Addr: "replica:1", Dialer: func(ctx context.Context, _, _ string) (net.Conn, error) {
+			conn, err := dialing(server)(ctx, "", "")
+			return watched{conn, "strlen", func() { expire() }}, err
+		}}))
+		ebbredis.Store("features", kinds(t, server)["single"](nil), forPlans)
+		res := do(t.Context(), t, base, func(plan context.Context) string {
+			ctx, cancel := context.WithCancel(plan)
+			defer cancel()
+			expire = map[bool]func(){true: cancel, false: func() {}}[late]
+			return fmt.Sprint(forPlans.StrLen(ctx, "k").Val())
+		})
+		if (res.Value == "1") == late || (res.Value == "base") != late {
+			t.Errorf("late %v: got %+v", late, res)
 		}
 	}
 }
 
-// afterPipeline is a hook that is called when a pipeline of GETs has been answered.
+func TestAScriptMustRunForTheKeysThatLackedIt(t *testing.T) {
+	_, rdb := startRedis(t)
+	script := redis.NewScript("return KEYS[1] .. ARGV[1]")
+	for _, again := range [][2]string{{"b", "1"}, {"a", "2"}} {
+		rdb.ScriptFlush(t.Context())
+		if res := do(t.Context(), t, base, func(ctx context.Context) string {
+			script.EvalSha(ctx, rdb, []string{"a"}, "1")
+			return fmt.Sprint(script.Eval(ctx, rdb, again[:1], again[1]).Val())
+		}); res.Value != "base" {
+			t.Errorf("%v: got %+v", again, res)
+		}
+	}
+}
+
+// afterPipeline is a hook that is called when a pipeline of one kind of command has been answered.
 type afterPipeline struct {
 	idleHook
+	of   string
 	call func()
 }
 
 func (a afterPipeline) ProcessPipelineHook(next redis.ProcessPipelineHook) redis.ProcessPipelineHook {
 	return func(ctx context.Context, cmds []redis.Cmder) error {
-		if cmds[0].Name() == "get" {
+		if cmds[0].Name() == a.of {
 			defer a.call()
 		}
 		return next(ctx, cmds)
@@ -63,13 +93,13 @@ func TestAMissingKeyHidesNoShardThatGaveNoConnection(t *testing.T) {
 						o.OnConnect = func(context.Context, *redis.Conn) error { <-answered.Done(); return refusal }
 					}
 					shard := redis.NewClient(o)
-					shard.AddHook(afterPipeline{call: answer})
+					shard.AddHook(afterPipeline{of: "get", call: answer})
 					return shard
 				},
 			}))
 		}
 		ring := open()
-		ebbredis.Store("features", ring, open())
+		ebbredis.Store("features", open(), ring)
 		if res := do(t.Context(), t, base, func(ctx context.Context) string {
 			pipe := ring.Pipeline()
 			for key := range 20 {
@@ -83,27 +113,27 @@ func TestAMissingKeyHidesNoShardThatGaveNoConnection(t *testing.T) {
 	}
 }
 
-func TestAConnectionWhoseHandshakeOutlastedItsPlanServesTheNext(t *testing.T) {
+func TestAHandshakeThatOutlastedItsPlanLeavesAConnectionForTheNext(t *testing.T) {
 	server, _ := startRedis(t)
-	type planKey struct{}
 	for kind, open := range kinds(t, server) {
 		for way := range 3 {
-			ctx, abandon := context.WithCancel(context.WithValue(t.Context(), planKey{}, true))
-			handshakes := 0
-			rdb, forPlans := open(nil), open(func(ctx context.Context, _ *redis.Conn) error {
-				if ctx.Value(planKey{}) == nil {
-					return errors.New("a cluster's own lookups must leave no connection ready")
-				}
-				if handshakes++; handshakes == 1 {
+			ctx, abandon := context.WithCancel(t.Context())
+			var inPlans atomic.Int32
+			forPlans := open(func(ctx context.Context, _ *redis.Conn) error {
+				if _, isPlans := extra.From(ctx); isPlans {
+					inPlans.Add(1)
 					abandon()
-					<-ctx.Done()
+				} else if inPlans.Load() == 0 {
+					return errors.New("a cluster's own lookups must leave no connection ready")
 				}
 				return nil
 			})
-			ebbredis.Store("features", rdb, forPlans)
+			pinged := make(chan struct{}, 1)
+			ebbredis.Store("features", open(nil), forPlans)
+			hookServers(forPlans, afterPipeline{of: "ping", call: func() { pinged <- struct{}{} }})
 			ended := make(chan error, 2)
 			count := func(ctx context.Context) string {
-				on := []redis.Cmdable{rdb, rdb.Pipeline(), rdb.TxPipeline()}[way]
+				on := []redis.Cmdable{forPlans, forPlans.Pipeline(), forPlans.TxPipeline()}[way]
 				cmd := on.Incr(ctx, fmt.Sprint(kind, way))
 				if pipe, ok := on.(redis.Pipeliner); ok {
 					_, _ = pipe.Exec(ctx)
@@ -113,21 +143,43 @@ func TestAConnectionWhoseHandshakeOutlastedItsPlanServesTheNext(t *testing.T) {
 			}
 			do(ctx, t, base, count)
 			err := <-ended
-			if res := do(context.WithoutCancel(ctx), t, base, count); err == nil || res.Value != "1" || handshakes != 1 {
-				t.Errorf("%s, way %d: after %v and %d handshakes, got %+v", kind, way, err, handshakes, res)
+			<-pinged
+			if res := do(t.Context(), t, base, count); err == nil || res.Value != "1" || inPlans.Load() != 1 {
+				t.Errorf("%s, way %d: after %v and %d handshakes in plans, got %+v", kind, way, err, inPlans.Load(), res)
 			}
 		}
 	}
 }
 
-func TestAPlanCannotJoinBaselinesAutomaticPipelines(t *testing.T) {
-	rdb, _ := startRedis(t)
-	batcher, err := rdb.AutoPipeline()
+func hookServers(c redis.UniversalClient, hook redis.Hook) {
+	switch c := c.(type) {
+	case *redis.Client:
+		c.AddHook(hook)
+	case *redis.Ring:
+		c.GetShardClients()[0].AddHook(hook)
+	case *redis.ClusterClient:
+		c.OnNewNode(func(node *redis.Client) { node.AddHook(hook) })
+	}
+}
+
+func TestThePlansClientRefusesACallThatHasLostItsPlan(t *testing.T) {
+	_, forPlans := startRedis(t)
+	batcher, err := forPlans.AutoPipeline()
 	if err != nil {
 		t.Fatal(err)
 	}
-	get := func(ctx context.Context) string { return batcher.Get(ctx, "k").Val() }
-	if res := do(t.Context(), t, get, func(ctx context.Context) string { return batcher.HGet(ctx, "k", "f").Val() }); res.Value != "v" {
-		t.Errorf("got %+v", res)
+	got := make(chan error, 2)
+	do(t.Context(), t, base, func(ctx context.Context) string {
+		got <- batcher.Get(ctx, "k").Err()
+		got <- forPlans.Get(context.Background(), "k").Err()
+		return "deep"
+	})
+	for range cap(got) {
+		if err := <-got; !strings.Contains(fmt.Sprint(err), "plan's context") {
+			t.Errorf("got %v", err)
+		}
+	}
+	if err := forPlans.Ping(context.Background()).Err(); err != nil {
+		t.Errorf("a health check got %v", err)
 	}
 }

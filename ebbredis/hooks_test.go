@@ -110,25 +110,23 @@ func TestAPlanSendsAndGetsWhatBaselineDoes(t *testing.T) {
 	server, _ := startRedis(t)
 	server.Set(t.Context(), "b:a:{k}", "\x00\xffvalue", 0)
 	server.HSet(t.Context(), "b:a:{k}hash", "field", "found")
-	// In each order, S is the call of Store, and P a plan. a and b are hooks on baseline's client, and A and B on both.
-	for seed, order := range []string{"abS", "aSb", "Sab", "ABS", "ASB", "SAB", "SPaPb"} {
+	// In each order, S is the call of Store, and P a plan. a and b are hooks on both clients.
+	for seed, order := range []string{"abS", "aSb", "Sab", "SPaPb"} {
 		for kind, open := range kinds(t, server) {
 			rdb, forPlans := open(nil), open(nil)
-			plan := func(ctx context.Context) string { return varied(ctx, rdb, uint64(seed)) }
+			plan := func(ctx context.Context) string { return varied(ctx, forPlans, uint64(seed)) }
 			for step := range strings.SplitSeq(order, "") {
-				switch hook := prefix(strings.ToLower(step) + ":"); step {
+				switch hook := prefix(step + ":"); step {
 				case "S":
 					ebbredis.Store("features", rdb, forPlans)
 				case "P":
 					do(t.Context(), t, base, plan)
-				case "A", "B":
-					forPlans.AddHook(hook)
-					fallthrough
 				default:
 					rdb.AddHook(hook)
+					forPlans.AddHook(hook)
 				}
 			}
-			want := plan(t.Context())
+			want := varied(t.Context(), rdb, uint64(seed))
 			if res := do(t.Context(), t, base, plan); res.Value != want || !strings.Contains(want, "found") {
 				t.Errorf("%s, %s: got %+v, want %q", kind, order, res, want)
 			}
@@ -140,26 +138,11 @@ func TestAPlanSendsAndGetsWhatBaselineDoes(t *testing.T) {
 }
 
 func TestALaterHooksErrorFailsThePlan(t *testing.T) {
-	rdb, _ := startRedis(t)
+	_, rdb := startRedis(t)
 	open := errors.New("the circuit is open")
 	rdb.AddHook(each(func(redis.Cmder) error { return open }))
 	if res := do(t.Context(), t, base, func(ctx context.Context) string { return rdb.Get(ctx, "k").Val() }); res.Value != "base" {
 		t.Errorf("got %+v", res)
-	}
-}
-
-func TestAHookMayWatchOnlyPlans(t *testing.T) {
-	rdb, forPlans := startRedis(t)
-	var gets atomic.Int32
-	forPlans.AddHook(each(func(cmd redis.Cmder) error {
-		if cmd.Name() == "get" {
-			gets.Add(1)
-		}
-		return nil
-	}))
-	get := func(ctx context.Context) string { return rdb.Get(ctx, "k").Val() }
-	if do(t.Context(), t, get, get); gets.Load() != 1 {
-		t.Errorf("the hook saw %d commands", gets.Load())
 	}
 }
 
@@ -168,17 +151,17 @@ func TestAClientThatWouldAnswerOtherwiseFailsPlans(t *testing.T) {
 	single := func(db, protocol int) redis.UniversalClient {
 		return closing(t, redis.NewClient(&redis.Options{Network: "unix", Addr: server.Options().Addr, DB: db, Protocol: protocol}))
 	}
-	twice := single(0, 3)
 	for _, pair := range [][2]redis.UniversalClient{
 		{single(3, 3), single(0, 3)},
 		{single(0, 2), single(0, 3)},
 		{kinds(t, server)["ring"](nil), single(0, 3)},
-		{twice, twice},
 	} {
 		ebbredis.Store("features", pair[0], pair[1])
-		pair[0].Set(t.Context(), "k", "v", 0)
-		onlyOutsidePlans(t, func(ctx context.Context) string { return pair[0].Get(ctx, "k").Val() })
+		isRefused(t, func(ctx context.Context) string { return pair[1].Get(ctx, "k").Val() })
 	}
+	twice := single(0, 3)
+	ebbredis.Store("features", twice, twice)
+	failsAPlanButIsMade(t, func(ctx context.Context) string { return twice.Get(ctx, "k").Val() })
 }
 
 // breaker counts the errors that a circuit breaker would.
@@ -203,26 +186,11 @@ func TestARefusedReadOpensNoBreakerOfBaselines(t *testing.T) {
 	open := kinds(t, server)["single"]
 	rdb, earlier, later := open(nil), &breaker{forgives: context.Canceled}, new(breaker)
 	rdb.AddHook(earlier)
-	ebbredis.Store("features", rdb, open(nil))
+	ebbredis.Store("features", open(nil), rdb)
 	rdb.AddHook(later)
 	inAGatesJob := extra.With(t.Context(), extra.Mark{})
 	if err := rdb.Get(inAGatesJob, "k").Err(); err == nil || earlier.errors.Load()+later.errors.Load() > 0 {
 		t.Errorf("got %v, and the breakers counted %d and %d", err, earlier.errors.Load(), later.errors.Load())
-	}
-}
-
-type ownContext struct{ idleHook }
-
-func (ownContext) ProcessHook(next redis.ProcessHook) redis.ProcessHook {
-	return func(_ context.Context, cmd redis.Cmder) error { return next(context.Background(), cmd) }
-}
-
-func TestAHookWithItsOwnContextLeavesPlansOnTheirConnections(t *testing.T) {
-	rdb, forPlans := startRedis(t)
-	rdb.AddHook(ownContext{})
-	res := do(t.Context(), t, base, func(ctx context.Context) string { return rdb.Get(ctx, "k").Val() })
-	if res.Value != "v" || forPlans.PoolStats().TotalConns != 1 {
-		t.Errorf("got %+v, and the plans' pool has %+v", res, forPlans.PoolStats())
 	}
 }
 
@@ -241,21 +209,13 @@ func (fallback) ProcessHook(next redis.ProcessHook) redis.ProcessHook {
 	}
 }
 
-func TestAHookThatHidesAnErrorFailsThePlanAndStillAnswersDetachedWork(t *testing.T) {
-	rdb, _ := startRedis(t)
-	rdb.AddHook(fallback{prefix("")})
-	for _, detach := range []bool{false, true} {
-		got := make(chan error, 1)
-		res := do(t.Context(), t, base, func(ctx context.Context) string {
-			if detach {
-				ctx = context.WithoutCancel(ctx)
-			}
-			v, err := rdb.HGet(ctx, "k", "of a string").Result()
-			got <- err
-			return v
-		})
-		if err := <-got; res.Value != "base" || (err == nil) != detach {
-			t.Errorf("detached %v: the read got %v, and the reply is %q", detach, err, res.Value)
-		}
+func TestAHookThatHidesAnErrorFailsThePlan(t *testing.T) {
+	server, _ := startRedis(t)
+	open := kinds(t, server)["single"]
+	forPlans := open(nil)
+	forPlans.AddHook(fallback{prefix("")})
+	ebbredis.Store("features", open(nil), forPlans)
+	if res := do(t.Context(), t, base, func(ctx context.Context) string { return forPlans.HGet(ctx, "k", "of a string").Val() }); res.Value != "base" {
+		t.Errorf("got %+v", res)
 	}
 }

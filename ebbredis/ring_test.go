@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -39,7 +40,7 @@ func TestPlansFailWhileTheirRingLooksElsewhereThanBaselines(t *testing.T) {
 	count := func(ctx context.Context) string {
 		var found int64
 		for i := range rows {
-			found += rdb.Exists(ctx, fmt.Sprint("row", i)).Val()
+			found += forPlans.Exists(ctx, fmt.Sprint("row", i)).Val()
 		}
 		return fmt.Sprint(found)
 	}
@@ -59,10 +60,6 @@ func TestPlansFailWhileTheirRingLooksElsewhereThanBaselines(t *testing.T) {
 	}
 	setDown(true, 1)
 	expect("with a shard down for plans", "base")
-	detached := make(chan string, 1)
-	if do(t.Context(), t, base, func(ctx context.Context) string { detached <- count(context.WithoutCancel(ctx)); return "" }); <-detached != fmt.Sprint(rows) {
-		t.Error("a detached read, which baseline may share, lacked rows")
-	}
 	setDown(false, 2)
 	expect("once it is back", fmt.Sprint(rows))
 	renamed := map[string]string{"a": "a:1", "c": "b:1"}
@@ -72,8 +69,7 @@ func TestPlansFailWhileTheirRingLooksElsewhereThanBaselines(t *testing.T) {
 	expect("after both have", fmt.Sprint(rows))
 }
 
-// Baseline may share a detached read, so it must get the answer that baseline's own would, and be run once.
-func TestADetachedReadIsAnsweredWhileTheRingsComeToDiffer(t *testing.T) {
+func TestRingsThatComeToDifferDuringAReadFailOnlyThePlan(t *testing.T) {
 	const keys = 6
 	two := map[string]string{"a": "a:1", "b": "b:1"}
 	servers := map[string]string{}
@@ -112,11 +108,12 @@ func TestADetachedReadIsAnsweredWhileTheRingsComeToDiffer(t *testing.T) {
 				forPlans.SetAddrs(two)
 				dropIf("earlier")
 				res := do(t.Context(), t, base, func(ctx context.Context) string {
+					send(ctx, forPlans, "own"+key)
 					got <- send(context.WithoutCancel(ctx), rdb, key)
 					return "plan"
 				})
-				if cmd := <-got; cmd.Err() != nil || cmd.Val() != 42 || res.Value != "base" {
-					t.Errorf("a %s whose Ring loses a shard %s: got %v, and the reply %q", way, when, cmd, res.Value)
+				if cmd := <-got; cmd.Err() != nil || cmd.Val() != 42 || !strings.Contains(fmt.Sprint(res.Err), "live shards") {
+					t.Errorf("a %s whose Ring loses a shard %s: got %v, and %+v", way, when, cmd, res)
 					break
 				}
 			}
@@ -148,5 +145,17 @@ func (a around) ProcessPipelineHook(next redis.ProcessPipelineHook) redis.Proces
 		a.before()
 		defer a.after()
 		return next(ctx, cmds)
+	}
+}
+
+func TestARingOfReplicasServesPlans(t *testing.T) {
+	server, _ := startRedis(t)
+	ring := func(addrs map[string]string) redis.UniversalClient {
+		return closing(t, redis.NewRing(&redis.RingOptions{Addrs: addrs, HeartbeatFn: alwaysUp, Dialer: dialing(server)}))
+	}
+	forPlans := ring(map[string]string{"a": "a:2", "b": "b:2"})
+	ebbredis.Store("features", ring(map[string]string{"a": "a:1", "b": "b:1"}), forPlans)
+	if res := do(t.Context(), t, base, func(ctx context.Context) string { return forPlans.Get(ctx, "k").Val() }); res.Value != "v" {
+		t.Errorf("got %+v", res)
 	}
 }

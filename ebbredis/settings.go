@@ -1,7 +1,6 @@
 package ebbredis
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -11,9 +10,6 @@ import (
 
 // mismatch is an error if the same command could get another answer from forPlans. Addresses may differ, as a replica's do.
 func mismatch(baseline, forPlans redis.UniversalClient) error {
-	if baseline == forPlans {
-		return errors.New("ebbredis: plans need a client of their own, and Store was given baseline's twice")
-	}
 	if want, got := settings(baseline), settings(forPlans); got != want {
 		return fmt.Errorf("ebbredis: the client for plans has %s, so it cannot stand in for baseline's, which has %s", got, want)
 	}

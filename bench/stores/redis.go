@@ -66,12 +66,13 @@ func fill(ctx context.Context, addr string) error {
 	return c.MSet(ctx, pairs...).Err()
 }
 
-func dial(addrs []string) (s store) {
+func dial(addrs []string) (s, forPlans store) {
 	for i, addr := range addrs {
 		s[i] = redis.NewClient(&redis.Options{Addr: addr, PoolSize: 64, MinIdleConns: 64})
-		ebbredis.Store("features", s[i], redis.NewClient(&redis.Options{Addr: addr}))
+		forPlans[i] = redis.NewClient(&redis.Options{Addr: addr})
+		ebbredis.Store("features", s[i], forPlans[i])
 	}
-	return s
+	return s, forPlans
 }
 
 // read reads so many keys on each shard at once, and checks the answers.

@@ -131,10 +131,10 @@ func (r *run) trace(stream uint64, from, to time.Duration) (all []request) {
 // service is the front end under test.
 type service struct {
 	// apart serves the neighbor, and a fixed rate's plans.
-	store, apart store
-	client       *ebb.Client // nil at a fixed rate
-	offers       bool
-	zero         time.Time
+	store, forPlans, apart store
+	client                 *ebb.Client // nil at a fixed rate
+	offers                 bool
+	zero                   time.Time
 
 	mu        sync.Mutex
 	seconds   [][]time.Duration
@@ -153,7 +153,9 @@ func (r *run) play() (result, error) {
 	}
 	defer wait()
 	defer cancel()
-	s := &service{store: dial(addrs), apart: dial(addrs), offers: r.Design == "ebb", seconds: make([][]time.Duration, r.Measured/time.Second)}
+	s := &service{offers: r.Design == "ebb", seconds: make([][]time.Duration, r.Measured/time.Second)}
+	s.store, s.forPlans = dial(addrs)
+	s.apart, _ = dial(addrs)
 	if !r.usesEbb() {
 		per100, err := strconv.ParseFloat(r.Design, 64)
 		if err != nil {
@@ -243,7 +245,7 @@ func (s *service) serve(ctx context.Context, q request) error {
 	var read, baseline time.Duration
 	var plans ebb.Plans[int]
 	if s.offers {
-		plans = ebb.Plans[int]{"deep": func(ctx context.Context) (int, error) { return q.readDeep(ctx, s.store) }}
+		plans = ebb.Plans[int]{"deep": func(ctx context.Context) (int, error) { return q.readDeep(ctx, s.forPlans) }}
 	}
 	res, err := ebb.Do(ctx, s.client, ebb.Request{Start: due}, func(ctx context.Context) (int, error) {
 		err := s.store.read(ctx, q.first, q.keys)

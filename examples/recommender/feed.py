@@ -31,6 +31,7 @@ class FrontEnd:
         self.ebb = ebb.aio.Client()
         self.heavy = services.RankerStub(ebb.aio.stage("spare"))
         self.store = ebb.redis.store("features", lambda: redis.asyncio.Redis.from_url(redis_url, socket_timeout=5))
+        self.plans_store = ebb.redis.for_plans(self.store)
 
     def retrieve(self, user: int, count: int) -> Ints:
         """Returns the best items that the user has not seen, best first."""
@@ -39,8 +40,8 @@ class FrontEnd:
         best = np.argpartition(-rough, min(count, len(rough) - 1))[:count]
         return best[np.argsort(-rough[best])]
 
-    async def features(self, items: Ints) -> Floats:
-        return np.frombuffer(b"".join(await self.store.mget(items.tolist())), np.float32).reshape(-1, WIDTH)
+    async def features(self, store: redis.asyncio.Redis, items: Ints) -> Floats:
+        return np.frombuffer(b"".join(await store.mget(items.tolist())), np.float32).reshape(-1, WIDTH)
 
     async def rank(self, model: RankerStub, user: int, items: Ints, features: Floats) -> Feed:
         who, batches = self.users[user].tobytes(), np.array_split(features, CALLS)
@@ -55,7 +56,7 @@ class FrontEnd:
         read_by_baseline: asyncio.Future[Floats] = asyncio.Future()
 
         async def light() -> Feed:
-            read_by_baseline.set_result(await self.features(items))
+            read_by_baseline.set_result(await self.features(self.store, items))
             return await self.rank(self.light, user, items, read_by_baseline.result())
 
         async def baseline() -> Feed:
@@ -69,7 +70,8 @@ class FrontEnd:
         async def deep() -> Feed:
             features = [await asyncio.shield(read_by_baseline)]
             more = np.setdiff1d(self.retrieve(user, DEPTH * CANDIDATES), items)
-            features += [await self.features(part) for part in np.array_split(more, DEPTH - 1) if len(part)]
+            parts = np.array_split(more, DEPTH - 1)
+            features += [await self.features(self.plans_store, part) for part in parts if len(part)]
             with ebb.local("front"):
                 rows = np.concatenate(features)
                 best = np.argsort(-affinity(self.users[user], rows))[:CANDIDATES]

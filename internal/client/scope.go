@@ -27,7 +27,9 @@ type scope struct {
 	last    atomic.Uint64 // the gate that answered last
 	// blameless is set once a call has failed for want of room in a tier beyond its gate.
 	blameless atomic.Bool
-	fanout    extra.Fanout
+	// spoiled, once set, fails the scope when it returns.
+	spoiled atomic.Pointer[error]
+	fanout  extra.Fanout
 }
 
 func scopeOf(ctx context.Context) *scope {
@@ -103,9 +105,12 @@ func (s *scope) track(ctx context.Context, mayOutlive bool, f func() error) erro
 	})
 }
 
-// moveOn is Fanout.MoveOn. No gate is to blame for its error.
+// moveOn is Fanout.MoveOn. With no calls, it also fails for a scope that is spoiled. No gate is to blame for its error.
 func (s *scope) moveOn(calls int) error {
 	err := s.fanout.MoveOn(calls)
+	if spoiled := s.spoiled.Load(); spoiled != nil && calls == 0 {
+		err = *spoiled
+	}
 	if err != nil {
 		s.last.Store(0)
 	}

@@ -18,3 +18,5 @@
 **Cost:** While its client is failing, a plan can hold one of baseline's connections in each process. A pipeline in a plan copies its list of commands.
 
 **What remains:** A shared write whose answer is lost keeps its error, as it must. So do a cluster's pipeline, one that watches keys, [a scan's later pages](bug-pythons-shared-scan-changes-server.md), and any client that is wrapped by hand in `ebb.read`. `test_a_shared_pipeline_that_watches_keys_is_answered_though_the_plans_server_is_dead` is expected to fail.
+
+**Since then:** [the handle decides](../the-handle-decides.md), which removed the cause.

@@ -11,3 +11,5 @@
 **Not tried, for lack of time:** A third pool, to baseline's server, for such scans.
 
 **Test:** `TestADetachedScanLeavesBaselineItsConnections` in `ebbredis` is expected to fail.
+
+**Since then:** [the handle decides](../the-handle-decides.md), which removed the cause.

@@ -1,4 +1,4 @@
-# Open: a Python scan whose first page came in a pipeline changes servers, and returns part of a set
+# A Python scan whose first page came in a pipeline changes servers, and returns part of a set
 
 **Found by:** A tester, which is a model, trying [the fix for plain scans](bug-pythons-shared-scan-changes-server.md).
 
@@ -9,3 +9,5 @@
 **Tried:** No fix, for lack of time. Sending every unknown cursor to the plans' client was rejected by reading, since that splits a scan which baseline began. A fix must note a pipeline's cursors, and route a pipeline by them.
 
 **Test:** `test_a_scan_stays_on_the_server_that_gave_its_first_page_in_a_pipeline` is expected to fail.
+
+**Since then:** [the handle decides](../the-handle-decides.md), which removed the cause.

@@ -1,4 +1,4 @@
-# Open: a shared Python `EVALSHA_RO` keeps the replica's `NOSCRIPT` if its hash came from `register_script`
+# A shared Python `EVALSHA_RO` keeps the replica's `NOSCRIPT` if its hash came from `register_script`
 
 **Found by:** A tester, which is a model.
 
@@ -9,3 +9,5 @@
 **Tried:** No fix, for lack of time. Wrapping the `Script`'s call would tell.
 
 **Test:** `test_shared_work_runs_a_registered_script_by_its_hash_though_the_plans_server_lacks_it` is expected to fail.
+
+**Since then:** [the handle decides](../the-handle-decides.md), which removed the cause.

@@ -22,7 +22,7 @@ class Agent:
         self.address = f"127.0.0.1:{self.listener.getsockname()[1]}"
         self.sockets = [self.listener]
         self.spent = 0
-        self.gives_turns = True
+        self.gives_turns, self.turns_are_refused = True, False
 
     def accept(self):
         self.conn, _ = self.listener.accept()
@@ -40,7 +40,7 @@ class Agent:
             if (kind, ident) == (_wire.SPENT, SCOPE):
                 self.spent += _wire.Fields(body, 0).integer()
             if kind == _wire.WORK and body[8] == _wire.STORE_READ and self.gives_turns:
-                self.send(_wire.REPLY, ident, 0, "", b"")
+                self.send(_wire.REPLY, ident, *((8, "busy") if self.turns_are_refused else (0, "")), b"")
             if kind == wanted:
                 return ident, _wire.Fields(body, 0)
 
@@ -48,10 +48,10 @@ class Agent:
         encode = {float: struct.Struct("<d").pack, int: struct.Struct("<q").pack, str: _wire.text, bytes: _wire.blob}
         self.conn.sendall(_wire.frame(kind, ident, b"".join(encode[type(f)](f) for f in fields)))
 
-    def start_plan(self, cutoff=PATIENCE, max_wait=0):
+    def start_plan(self, cutoff=PATIENCE, max_wait=0, plan="heavy"):
         request, _ = self.expect(_wire.BEGIN)
-        self.send(_wire.HOLD, request, int(cutoff * 1e9), int(max_wait * 1e9), "heavy", "held token", 0.5)
-        self.send(_wire.RUN, request, SCOPE, "heavy")
+        self.send(_wire.HOLD, request, int(cutoff * 1e9), int(max_wait * 1e9), plan, "held token", 0.5)
+        self.send(_wire.RUN, request, SCOPE, plan)
         return request
 
     def result(self, request, reason, error="", patience=0):

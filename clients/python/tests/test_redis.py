@@ -14,9 +14,11 @@ import pytest
 import redis
 import redis.asyncio
 from conftest import PATIENCE
+from test_outcomes import until
 
 import ebb
-from ebb import _redis_pools, _wire
+from ebb import _wire
+from ebb.redis import for_plans
 
 # redis-py warns of its own defaults.
 pytestmark = pytest.mark.filterwarnings("ignore:.*argument/s 'lib_:DeprecationWarning")
@@ -51,7 +53,8 @@ def test_with_threads(agent, client, meanwhile, options):
     with ebb.redis.store("features", lambda: redis.Redis(**options)) as store:
 
         def plan():
-            return [store.echo("a"), *store.pipeline().echo("b").rpush("go", 1).execute()]
+            own = for_plans(store)
+            return [own.echo("a"), *own.pipeline().echo("b").rpush("go", 1).execute()]
 
         assert client.do(ebb.Request(), lambda: store.blpop("go"), {"heavy": plan}).value == [b"a", b"b", 1]
     played.result()
@@ -61,7 +64,8 @@ def test_with_asyncio(agent, meanwhile, options):
     store = ebb.redis.store("features", lambda: redis.asyncio.Redis(**options))
 
     async def plan():
-        return [await store.echo("a"), *await store.pipeline().echo("b").rpush("go", 1).execute()]
+        own = for_plans(store)
+        return [await own.echo("a"), *await own.pipeline().echo("b").rpush("go", 1).execute()]
 
     async def main():
         async with ebb.aio.Client(agent.address) as client, store:
@@ -100,7 +104,7 @@ def test_commands_that_baseline_shares_are_made_after_their_plan_has_ended(agent
     assert asyncio.run(main()) == [b"a", b"b", b"only shared"]
 
 
-def test_a_shielded_command_that_baseline_has_not_joined_uses_the_plans_connections(agent, meanwhile, options):
+def test_a_shielded_command_on_the_plans_client_uses_the_plans_connections(agent, meanwhile, options):
     names = iter(["baseline", "plans"])
     store = ebb.redis.store("features", lambda: redis.asyncio.Redis(client_name=next(names), **options))
 
@@ -108,7 +112,7 @@ def test_a_shielded_command_that_baseline_has_not_joined_uses_the_plans_connecti
         used = asyncio.Future()
 
         async def plan():
-            used.set_result(await asyncio.shield(store.client_getname()))
+            used.set_result(await asyncio.shield(for_plans(store).client_getname()))
 
         async with ebb.aio.Client(agent.address) as client, store:
             await client.wait_for_agent(PATIENCE)
@@ -123,7 +127,7 @@ def test_a_subscription_fails_a_plan_that_catches_the_error(agent, client, meanw
 
         def plan():
             with contextlib.suppress(ebb.PlanError):
-                store.pubsub()
+                for_plans(store).pubsub().subscribe("news")
 
         result = meanwhile(client.do, ebb.Request(), store.pubsub, {"heavy": plan})
         request = agent.start_plan()
@@ -138,7 +142,7 @@ def test_a_command_whose_plan_ends_in_the_handshake_is_not_sent(agent, client, m
         connection.on_connect()
 
     with ebb.redis.store("features", lambda: redis.Redis(**options, redis_connect_func=handshake)) as store:
-        meanwhile(client.do, ebb.Request(), str, {"heavy": lambda: store.set("sent", 1)})
+        meanwhile(client.do, ebb.Request(), str, {"heavy": lambda: for_plans(store).set("sent", 1)})
         agent.start_plan(cutoff=0.2)
         agent.expect(_wire.RETURN)
         assert store.get("sent") is None
@@ -170,7 +174,7 @@ def test_a_cluster_is_sent_nothing_after_a_plans_end(agent, client, meanwhile, c
         store.delete("sent")
         monkeypatch.setattr(redis.Connection, "connect", lambda c: (time.sleep(ebb.time_left() or 0), connect(c)))
         for cutoff, want in (0.2, None), (PATIENCE, b"1"):  # The second plan needs the first one's connection.
-            meanwhile(client.do, ebb.Request(), str, {"heavy": lambda: WRITES[write](store)})
+            meanwhile(client.do, ebb.Request(), str, {"heavy": lambda: WRITES[write](for_plans(store))})
             request = agent.start_plan(cutoff=cutoff)
             agent.expect(_wire.RETURN)
             agent.result(request, "late", patience=PATIENCE)
@@ -190,7 +194,8 @@ def test_a_cluster_is_sent_nothing_after_an_asyncio_plans_end(agent, meanwhile, 
     async def attempt(client, cutoff):
         await store.delete("sent")
         played = meanwhile(lambda: (r := agent.start_plan(cutoff), agent.expect(_wire.RETURN), agent.result(r, "late")))
-        await client.do(ebb.Request(), lambda: asyncio.wrap_future(played), {"heavy": lambda: WRITES[write](store)})
+        plans = {"heavy": lambda: WRITES[write](for_plans(store))}
+        await client.do(ebb.Request(), lambda: asyncio.wrap_future(played), plans)
         return await store.get("sent")
 
     async def main():
@@ -215,7 +220,10 @@ async def got(answer):
 
 @pytest.fixture
 def compare(agent, meanwhile):
-    """Runs `async calls(store)` outside a plan and then in one. Returns both values, and whether the plan was whole."""
+    """Runs `async calls(store)` outside a plan and then in one, each on its client.
+
+    Returns both values, and whether the plan was whole.
+    """
 
     def judge():
         request = agent.start_plan()
@@ -226,7 +234,7 @@ def compare(agent, meanwhile):
     def with_threads(store, calls):
         def call():
             with pytest.raises(StopIteration) as end:
-                calls(store).send(None)
+                calls(for_plans(store) if ebb.time_left() else store).send(None)
             values.append(end.value.value)
 
         with ebb.Client(agent.address) as client, store:
@@ -237,7 +245,7 @@ def compare(agent, meanwhile):
 
     async def with_asyncio(store, calls):
         async def call():
-            values.append(await calls(store))
+            values.append(await calls(for_plans(store) if ebb.time_left() else store))
 
         async with ebb.aio.Client(agent.address) as client, store:
             await asyncio.to_thread(agent.accept)
@@ -246,7 +254,7 @@ def compare(agent, meanwhile):
             return (await client.do(ebb.Request(), lambda: asyncio.to_thread(judge), {"heavy": call})).value
 
     def run(connect, calls):
-        store = ebb.redis.store("features", connect)
+        store = run.store = ebb.redis.store("features", connect)
         whole = asyncio.run(with_asyncio(store, calls)) if hasattr(store, "aclose") else with_threads(store, calls)
         return *values, whole
 
@@ -303,24 +311,25 @@ def test_an_error_that_a_pipeline_returns_fails_the_plan(compare, connect):
     assert compare(connect, calls) == ([bool, redis.ResponseError], [bool, redis.ResponseError], False)
 
 
-def test_a_plan_loads_a_missing_script(compare, connect):
+@pytest.mark.parametrize("missing", [True, False])
+def test_a_plan_that_lacks_its_script_loads_it_for_the_next(compare, connect, missing):
     async def calls(store):
-        await got(store.script_flush())
+        if missing or not ebb.time_left():
+            await got(store.script_flush())
         return await got(store.register_script("return KEYS[1]")(keys=["a"]))
 
-    assert compare(connect, calls) == (b"a", b"a", True)
+    assert compare(connect, calls) == (b"a", b"a", not missing)
 
 
-@pytest.mark.parametrize("again", ["a", "b"])
-def test_a_missing_script_must_run_for_the_same_keys(compare, connect, again):
+def test_a_missing_script_fails_a_plan_that_runs_it_for_other_keys(compare, connect):
     async def calls(store):
         script = store.register_script("return KEYS[1]")
         await got(store.script_flush())
         with pytest.raises(redis.exceptions.NoScriptError):
             await got(store.evalsha(script.sha, 1, "a"))
-        return await got(store.eval(script.script, 1, again))
+        return await got(store.eval(script.script, 1, "b"))
 
-    assert compare(connect, calls) == (again.encode(), again.encode(), again == "a")
+    assert compare(connect, calls) == (b"b", b"b", False)
 
 
 @pytest.mark.parametrize("module", ["json", "ts", "ft"])
@@ -333,14 +342,31 @@ def test_a_modules_pipeline_is_a_read_on_the_plans_connection(compare, options, 
     assert in_plan != in_baseline and not whole
 
 
-def test_a_plan_cannot_send_baselines_pipeline(compare, connect):
-    batch = functools.cache(lambda store: store.pipeline())
+ON_BASELINES = {
+    "a command": lambda store, _: store.get("missing"),
+    "a pipeline": lambda store, _: store.pipeline().get("missing").execute(),
+    "baseline's pipeline": lambda _, batch: batch.get("missing").execute(),
+}
 
-    async def calls(store):
-        with contextlib.suppress(ebb.PlanError):
-            return await got(batch(store).get("missing").execute())
 
-    assert compare(connect, calls) == ([None], None, False)
+@pytest.mark.parametrize("use", ON_BASELINES)
+def test_a_call_on_baselines_client_is_made_and_fails_the_plan(compare, connect, use):
+    batch = functools.cache(lambda: compare.store.pipeline())
+
+    async def calls(_):
+        return await got(ON_BASELINES[use](compare.store, batch()))
+
+    in_baseline, in_plan, whole = compare(connect, calls)
+    assert in_plan == in_baseline and not whole
+
+
+def test_the_plans_client_refuses_a_call_that_has_lost_its_plan(options):
+    with ebb.redis.store("features", lambda: redis.Redis(**options)) as store:
+        assert for_plans(store).ping()
+        with pytest.raises(ebb.PlanError, match="lacks the plan's context"):
+            for_plans(store).get("k")
+    with pytest.raises(TypeError, match="needs a client from ebb"):
+        for_plans(redis.Redis(**options))
 
 
 @pytest.mark.parametrize("library", [redis, redis.asyncio], ids=["threads", "asyncio"])
@@ -359,7 +385,7 @@ def test_plans_get_their_own_pool(compare, cluster, library, kind, same, protoco
 
 
 @pytest.mark.parametrize("library", [redis, redis.asyncio], ids=["threads", "asyncio"])
-def test_a_plan_that_names_baselines_nodes_uses_its_own(compare, cluster, library):
+def test_a_plan_that_names_nodes_uses_its_own(compare, cluster, library):
     async def calls(store):
         assert await got(store.mget_nonatomic("x", "y")) == [None, None]
         with redis.Redis(cluster["host"], cluster["port"]) as watcher:
@@ -368,6 +394,14 @@ def test_a_plan_that_names_baselines_nodes_uses_its_own(compare, cluster, librar
 
     (_, baselines), (readers, plans), whole = compare(lambda: library.RedisCluster(**cluster), calls)
     assert whole and readers == [plans] != [baselines]
+
+
+@pytest.mark.parametrize("library", [redis, redis.asyncio], ids=["threads", "asyncio"])
+def test_a_plan_that_names_a_node_of_baselines_fails(compare, cluster, library):
+    async def calls(store):
+        return await got(store.echo("a", target_nodes=compare.store.get_primaries()[0]))
+
+    assert compare(lambda: library.RedisCluster(**cluster), calls) == (b"a", b"a", False)
 
 
 def test_a_plan_cannot_use_a_node_by_itself(compare, cluster):
@@ -418,7 +452,7 @@ def test_a_plans_mget_nonatomic_leaves_baselines_client_alone(compare, cluster):
     async def calls(store):
         if ebb.time_left() is None:
             return await store.aclose()  # as after a MOVED
-        return await store.mget_nonatomic("x", "y"), store._initialize
+        return await store.mget_nonatomic("x", "y"), compare.store._initialize
 
     assert compare(lambda: redis.asyncio.RedisCluster(**cluster), calls) == (None, ([None, None], True), True)
 
@@ -432,43 +466,10 @@ def test_an_open_subscription_fails_a_plan_that_uses_it(compare, options, librar
         if not opened:
             opened.append(store.pubsub())
             return await got(opened[0].subscribe("news"))
-        with contextlib.suppress(ebb.PlanError):
-            await got(use(opened[0]))
-            return "used"
+        await got(use(opened[0]))
+        return "used"
 
-    assert compare(lambda: library.Redis(**options), calls)[1:] == (None, False)
-
-
-@pytest.mark.parametrize(("shielded", "pool"), [(True, "plans"), (False, "baseline")])
-def test_only_a_batcher_that_outlives_its_plan_moves_to_baselines_pool(
-    agent, meanwhile, options, monkeypatch, shielded, pool
-):
-    monkeypatch.setattr(ebb._read, "_LONG_LIVED", -2 * PATIENCE)
-    names = iter(["baseline", "plans"])
-    store = ebb.redis.store("features", lambda: redis.asyncio.Redis(client_name=next(names), **options))
-
-    async def main():
-        began, ended, used, tasks = asyncio.Event(), asyncio.Event(), asyncio.Future(), []
-
-        async def read_on():
-            began.set()
-            await ended.wait()
-            used.set_result([await store.client_getname() for _ in range(3)])
-
-        async def plan():
-            tasks.append(asyncio.create_task(read_on()))
-            if shielded:
-                await asyncio.shield(tasks[0])
-
-        async with ebb.aio.Client(agent.address) as client, store:
-            await client.wait_for_agent(PATIENCE)
-            await client.do(ebb.Request(), began.wait, {"heavy": plan})
-            ended.set()
-            return await used, client._keeper()._session.rations["heavy"]._left
-
-    meanwhile(lambda: (agent.accept(), agent.start_plan(max_wait=0.001)))
-    used, ration = asyncio.run(main())
-    assert set(used) in ({pool}, {pool.encode()}) and ration == 4, "it costs the plan's ration once"
+    assert compare(lambda: library.Redis(**options), calls)[1:] == ("used", False)
 
 
 @pytest.fixture(scope="module")
@@ -495,17 +496,45 @@ def troubled():
         yield lambda name: {"unix_socket_path": f"{folder}/{name}", "retry": None, "protocol": 2}
 
 
+async def fetch_all(store):
+    """Mixes pages in pipelines with others. A cursor is good only on the server that gave it."""
+    cursor, found = (await got(store.pipeline().sscan("members").execute()))[0]
+    while cursor:
+        cursor, page = await got(store.sscan("members", cursor))
+        found += page
+    return len(set(found))
+
+
+async def run_by_hash(store):
+    script = store.register_script("return 'by its hash'")
+    return await got(store.evalsha_ro(script.sha, 0))
+
+
+async def watch(store):
+    batch = store.pipeline()
+    await got(batch.watch("fill"))
+    return await got(batch.get("fill")), await got(batch.execute())
+
+
+# Each has its answer, and what the key then holds.
 FILLS = {
     "read": (lambda s: s.get("fill"), b"1", b"1"),
     "reads": (lambda s: s.pipeline(transaction=False).get("fill").strlen("fill").execute(), [b"1", 1], b"1"),
     "write": (lambda s: s.incr("fill"), 2, b"2"),
     "transaction": (lambda s: s.pipeline().get("fill").incr("fill").execute(), [b"1", 2], b"2"),
+    "watched keys": (watch, (b"1", []), b"1"),
+    "scan": (fetch_all, 1000, b"1"),
+    "script's hash": (run_by_hash, b"by its hash", b"1"),
 }
 
 
 @pytest.fixture
-def share(agent, options, troubled):
+def share(agent, options, troubled, cluster):
     """Runs `fill(store)` in a plan whose server is in trouble. Returns the task's value or error, and the plan's."""
+    with redis.Redis(**options) as primary:
+        primary.set("fill", 1)
+        primary.sadd("members", *(f"m{n}" for n in range(1000)))
+        primary.script_load("return 'by its hash'")
 
     def judge():
         request = agent.start_plan()
@@ -513,18 +542,30 @@ def share(agent, options, troubled):
         agent.result(request, "failed")
         return (f.integer(), f.text())[1]
 
+    def settings(library, trouble):
+        if trouble == "full":
+            pool = library.Redis(**options).connection_pool
+            pool.make_connection() if library is redis else pool.get_available_connection()
+            return {"connection_pool": pool}
+        return cluster if trouble == "another" else troubled(trouble)
+
     async def main(library, trouble, fill, wait=asyncio.shield):
-        servers, tasks = iter([options, troubled(trouble) if isinstance(trouble, str) else trouble]), []
+        servers, tasks = iter([options, settings(library, trouble)]), []
         store = ebb.redis.store("features", lambda: library.Redis(**next(servers)))
 
         async def plan():
-            tasks.append(asyncio.create_task(asyncio.to_thread(fill, store) if library is redis else work()))
+            tasks.append(asyncio.create_task(asyncio.to_thread(work_on_a_thread) if library is redis else work()))
             await wait(tasks[0])
 
         async def work():
-            return await fill(store)
+            return await got(fill(store))
 
-        await got(store.set("fill", 1))
+        def work_on_a_thread():
+            try:
+                work().send(None)
+            except StopIteration as end:
+                return end.value
+
         async with ebb.aio.Client(agent.address) as client:
             await asyncio.to_thread(agent.accept)
             await client.wait_for_agent(PATIENCE)
@@ -538,221 +579,81 @@ def share(agent, options, troubled):
 
 
 @pytest.mark.parametrize("library", [redis, redis.asyncio], ids=["threads", "asyncio"])
-@pytest.mark.parametrize("trouble", ["dead", "proxy", "replica", "lossy"])
+@pytest.mark.parametrize("trouble", ["dead", "proxy", "replica", "lossy", "full", "another"])
 @pytest.mark.parametrize("fill", FILLS)
-def test_shared_work_that_the_plans_client_fails_goes_to_baselines_unless_it_may_have_written(
-    share, library, trouble, fill
-):
+def test_shared_work_is_answered_and_run_once_whatever_ails_the_plans_server(share, library, trouble, fill):
     work, want, want_kept = FILLS[fill]
     value, kept, failure = share(library, trouble, work)
-    assert failure
-    if trouble == "lossy" and want_kept != b"1":
-        assert isinstance(value, redis.ConnectionError) and kept == b"1"
-    else:
-        assert (value, kept) == (want, want_kept)
+    assert (value, kept) == (want, want_kept) and "ebb.redis.for_plans" in failure
 
 
 @pytest.mark.parametrize("library", [redis, redis.asyncio], ids=["threads", "asyncio"])
-def test_a_plans_own_read_never_goes_to_baselines_client(share, library):
-    value, _, failure = share(library, "dead", FILLS["read"][0], wait=lambda task: task)
-    assert failure and isinstance(value, redis.ConnectionError)
+@pytest.mark.parametrize("wait", [asyncio.shield, lambda task: task], ids=["shielded", "awaited"])
+def test_a_plans_own_read_never_goes_to_baselines_client(share, library, wait):
+    value, kept, failure = share(library, "dead", lambda s: for_plans(s).incr("fill"), wait=wait)
+    assert failure and isinstance(value, redis.ConnectionError) and kept == b"1"
 
 
-def test_shared_reads_that_baseline_has_not_joined_take_one_of_its_connections_at_a_time(share):
-    value, _, failure = share(redis.asyncio, "dead", lambda s: asyncio.gather(*(s.get("fill") for _ in range(8))))
-    assert failure and value == [b"1"] * 8
+def test_the_plans_client_makes_no_read_without_a_turn_even_under_a_shield(agent, share):
+    agent.turns_are_refused = True
+    value, _, failure = share(redis.asyncio, "another", lambda s: for_plans(s).ping())
+    assert failure and isinstance(value, ebb.CallError)
 
 
-def test_a_baseline_that_joins_a_read_gets_its_answer_though_the_plans_server_dies(agent, meanwhile, options):
-    async def main(path):
-        asked, shared = asyncio.Future(), []
-        servers = iter([options, {"unix_socket_path": path, "retry": None}])
-        store = ebb.redis.store("features", lambda: redis.asyncio.Redis(**next(servers)))
-
-        async def plan():
-            shared.append(asyncio.create_task(store.echo("a")))
-            await asyncio.shield(shared[0])
-
-        async def baseline():
-            asyncio.get_running_loop().call_soon((await asked).close)
-            return await shared[0]
-
-        server = await asyncio.start_unix_server(lambda _, writer: asked.set_result(writer), path)
-        async with server, ebb.aio.Client(agent.address) as client, store:
-            await client.wait_for_agent(PATIENCE)
-            return (await client.do(ebb.Request(), baseline, {"heavy": plan})).value
-
-    meanwhile(lambda: (agent.accept(), agent.start_plan(max_wait=0.001), agent.expect(_wire.WORKED)))
-    with tempfile.TemporaryDirectory() as folder:
-        assert asyncio.run(main(folder + "/dying")) == b"a"
+def failure_of(agent, plan="heavy"):
+    """Plays one request, and returns its plan's error."""
+    request = agent.start_plan(plan=plan)
+    _, f = agent.expect(_wire.RETURN)
+    agent.result(request, "failed", patience=PATIENCE)
+    return (f.integer(), f.text())[1]
 
 
-def test_a_scan_that_baseline_has_not_joined_takes_none_of_its_connections(share):
-    assert isinstance(share(redis.asyncio, "dead", lambda s: s.sscan("members"))[0], redis.ConnectionError)
+def test_a_plan_that_keeps_calling_baselines_client_is_rationed_and_told_why(agent, client, meanwhile, options):
+    with ebb.redis.store("features", lambda: redis.Redis(**options)) as store:
+        for _ in range(250):
+            result = meanwhile(client.do, ebb.Request(), str, {"heavy": lambda: store.incr("rationed")})
+            assert "ebb.redis.for_plans" in failure_of(agent)
+            result.result()
+        assert store.get("rationed") == b"7"
 
 
-@pytest.mark.parametrize("page", [lambda s: s.sscan("members", 7), lambda s: s.pipeline().scan(7).execute()])
-def test_a_cursor_of_the_plans_server_is_not_sent_to_baselines(share, page):
-    assert isinstance(share(redis.asyncio, "dead", page)[0], redis.ConnectionError)
+def test_no_plan_starts_while_an_earlier_one_has_a_baseline_connection(agent, client, meanwhile, options):
+    with ebb.redis.store("features", lambda: redis.Redis(**options)) as store, redis.Redis(**options) as other:
+        plans = {"heavy": lambda: store.blpop("lent"), "light": str}
+        first = meanwhile(client.do, ebb.Request(), str, plans)
+        request = agent.start_plan()
+        until(lambda: other.info("clients")["blocked_clients"])
+        agent.result(request, "late", patience=PATIENCE)
+        first.result()
+        meanwhile(client.do, ebb.Request(), str, plans)
+        assert "while an earlier one has a baseline connection" in failure_of(agent, "light")
+        other.rpush("lent", 1)
+        agent.expect(_wire.RETURN)
+        meanwhile(client.do, ebb.Request(), str, plans)
+        assert not failure_of(agent, "light")
 
 
-@pytest.mark.parametrize("one_server", [False, True])
-def test_a_baseline_that_joins_a_scan_gets_all_of_it(agent, meanwhile, options, cluster, one_server):
-    members = {b"m%d" % n for n in range(1000)}
-    for server in options, cluster:
-        with redis.Redis(**server) as each:
-            each.sadd("members", *members)
-    clients = [redis.asyncio.Redis(**options), for_plans := redis.asyncio.Redis(**options if one_server else cluster)]
-    store = ebb.redis.store("features", iter(clients).__next__)
+def test_a_plans_end_cancels_no_call_on_baselines_client(agent, meanwhile, options):
+    store = ebb.redis.store("features", lambda: redis.asyncio.Redis(**options))
 
-    async def main():
-        half, joined, shared, found = asyncio.Event(), asyncio.Event(), [], []
-
-        async def scan():
-            async for member in store.sscan_iter("members", count=100):
-                found.append(member)
-                if len(found) == len(members) // 2:
-                    half.set()
-                    await joined.wait()
+    async def main(other):
+        answer = asyncio.Future()
 
         async def plan():
-            shared.append(asyncio.create_task(scan()))
-            await asyncio.shield(shared[0])
-
-        async def baseline():
-            await half.wait()
-            if one_server:  # The plans' pool is then full.
-                await for_plans.connection_pool.get_connection()
-            joined.set()
-            await shared[0]
-
-        async with ebb.aio.Client(agent.address) as client, store:
-            await client.wait_for_agent(PATIENCE)
-            await client.do(ebb.Request(), baseline, {"heavy": plan})
-        return found
-
-    meanwhile(lambda: (agent.accept(), agent.start_plan(max_wait=0.001), agent.expect(_wire.RETURN)))
-    assert set(asyncio.run(main())) == members
-
-
-@pytest.mark.parametrize("registered", [False, True])
-def test_shared_work_runs_a_script_that_only_baselines_server_has(share, options, cluster, registered):
-    text = f"return 'registered: {registered}'"
-    with redis.Redis(**options) as primary:
-        sha = primary.script_load(text)
-    fill = (lambda s: s.register_script(text)()) if registered else lambda s: s.evalsha(sha, 0)
-    assert share(redis.asyncio, cluster, fill)[0] == f"registered: {registered}".encode()
-    with redis.Redis(**cluster) as for_plans:
-        assert for_plans.script_exists(sha) == [registered]
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/bug-dead-replica-fails-pythons-shared-read.md"
-)
-def test_a_shared_pipeline_that_watches_keys_is_answered_though_the_plans_server_is_dead(share):
-    assert share(redis, "dead", lambda s: s.transaction(lambda batch: batch.get("fill"), "fill"))[0] == []
-
-
-def senders_of_a_joined_scan(agent, meanwhile, clients, first_page):
-    """A plan gets the first page, and the second once baseline waits. Returns the clients that sent the second."""
-    senders = []
-
-    def spy(name, send):
-        async def execute_command(*args, **options):
-            if args[0] == "SSCAN" and args[2]:
-                senders.append(name)
-            return await send(*args, **options)
-
-        return execute_command
-
-    for name, each in zip(("baseline", "plans"), clients, strict=True):
-        each.execute_command = spy(name, each.execute_command)
-    store = ebb.redis.store("features", iter(clients).__next__)
-
-    async def main():
-        began, joined, shared = asyncio.Event(), asyncio.Event(), []
-
-        async def scan():
             try:
-                cursor, _ = await first_page(store)
+                answer.set_result(await store.blpop("not cancelled"))
             finally:
-                began.set()
-            await joined.wait()
-            await store.sscan("pages", cursor)
-
-        async def plan():
-            shared.append(asyncio.create_task(scan()))
-            await asyncio.shield(shared[0])
+                answer.cancel()
 
         async def baseline():
-            await began.wait()
-            joined.set()
-            await shared[0]
+            await asyncio.to_thread(until, lambda: other.info("clients")["blocked_clients"])
 
         async with ebb.aio.Client(agent.address) as client, store:
             await client.wait_for_agent(PATIENCE)
             await client.do(ebb.Request(), baseline, {"heavy": plan})
+            await asyncio.to_thread(other.rpush, "not cancelled", 1)
+            return await answer
 
-    meanwhile(lambda: (agent.accept(), agent.start_plan(max_wait=0.001), agent.expect(_wire.RETURN)))
-    asyncio.run(main())
-    return senders
-
-
-@pytest.fixture
-def pages(options, cluster):
-    for server in options, cluster:
-        with redis.Redis(**server) as each:
-            each.sadd("pages", *(f"m{n}" for n in range(1000)))
-
-
-@pytest.mark.usefixtures("pages")
-@pytest.mark.parametrize(
-    ("settings", "sender"),
-    [
-        ({}, "baseline"),
-        ({"load_balancing_strategy": redis.cluster.LoadBalancingStrategy.ROUND_ROBIN_REPLICAS}, "plans"),
-    ],
-)
-def test_a_scan_stays_with_a_clusters_client_that_reads_from_replicas(agent, meanwhile, cluster, settings, sender):
-    clients = [redis.asyncio.RedisCluster(**cluster), redis.asyncio.RedisCluster(**cluster, **settings)]
-    assert senders_of_a_joined_scan(agent, meanwhile, clients, lambda s: s.sscan("pages")) == [sender]
-
-
-def test_clients_that_start_from_other_nodes_may_have_other_clusters():
-    first, same, other = (_redis_pools.server_of(redis.asyncio.RedisCluster("127.0.0.1", port)) for port in (1, 1, 2))
-    assert first == same != other
-
-
-@pytest.mark.usefixtures("pages")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/bug-pipelined-first-page-splits-scan.md")
-def test_a_scan_stays_on_the_server_that_gave_its_first_page_in_a_pipeline(agent, meanwhile, options, cluster):
-    async def first_page(store):
-        return (await store.pipeline().sscan("pages").execute())[0]
-
-    clients = [redis.asyncio.Redis(**options), redis.asyncio.Redis(**cluster)]
-    assert senders_of_a_joined_scan(agent, meanwhile, clients, first_page) == ["plans"]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/bug-shared-scans-first-page-keeps-error.md")
-def test_a_shared_scan_of_one_server_is_answered_though_the_plans_pool_is_full(share, options):
-    pool = redis.asyncio.Redis(**options).connection_pool
-    pool.get_available_connection()
-    assert share(redis.asyncio, {"connection_pool": pool}, lambda s: s.sscan("missing"))[0] == (0, [])
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/bug-shared-scans-first-page-keeps-error.md")
-def test_a_shared_scans_first_page_is_answered_though_the_plans_server_is_dead(share):
-    assert share(redis.asyncio, "dead", lambda s: s.sscan("missing"))[0] == (0, [])
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/bug-registered-sha-keeps-noscript.md")
-def test_shared_work_runs_a_registered_script_by_its_hash_though_the_plans_server_lacks_it(share, options, cluster):
-    text, kept = "return 'by its hash'", []
-    with redis.Redis(**options) as primary:
-        primary.script_load(text)
-
-    def fill(store):
-        kept.append(store.register_script(text))
-        return store.evalsha_ro(kept[0].sha, 0)
-
-    assert share(redis.asyncio, cluster, fill)[0] == b"by its hash"
+    meanwhile(lambda: (agent.accept(), agent.start_plan(max_wait=0.001)))
+    with redis.Redis(**options) as other:
+        assert asyncio.run(main(other)) == (b"not cancelled", b"1")

@@ -5,38 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"github.com/lanternfeed/ebb/internal/base/mono"
 )
-
-// One start of a plan in startsPerEscape may make detached calls, and escapesSaved more at first.
-const startsPerEscape, escapesSaved = 100, 4
-
-var errResting = status.Error(codes.FailedPrecondition,
-	"ebb: the plan rests, since its detached work keeps calling on a baseline connection, where no cap counts it")
-
-// Escapes rations the plans whose detached work calls on baseline's connections. Such a call cannot be
-// refused, so all that can be done is to start the plan less often. The zero value is ready.
-type Escapes struct {
-	debts sync.Map // by plan, an *atomic.Int64 in starts
-}
-
-// Admit counts a start of the plan, or of a job of it, and fails while the plan must rest.
-func (e *Escapes) Admit(plan string) error {
-	if v, ok := e.debts.Load(plan); ok {
-		if debt := v.(*atomic.Int64); debt.Load() > 0 && debt.Add(-1) > escapesSaved*startsPerEscape {
-			return errResting
-		}
-	}
-	return nil
-}
-
-func (e *Escapes) charge(plan string) {
-	debt, _ := e.debts.LoadOrStore(plan, new(atomic.Int64))
-	debt.(*atomic.Int64).Add(startsPerEscape)
-}
 
 // Strays is the calls in progress that may outlive their jobs. The zero value is ready.
 type Strays struct {
@@ -83,21 +53,47 @@ type Tether struct {
 // baseline request may be waiting for the answer. So the call is made. A stop waits for it if it begins
 // before the work's cutoff. Later ones, such as a refresher's, are the server's own and may never cease.
 func Trespass(ctx context.Context, refusal error, call func() error) error {
+	m := endWork(ctx, refusal)
+	if m.Tether == nil || ctx.Err() != nil {
+		return refusal
+	}
+	defer m.escape(refusal)()
+	return call()
+}
+
+// Borrow is for a call that extra work makes on baseline's client of a store, which is always made. It fails and ends
+// that work with why, and no other starts until giveBack is called.
+func Borrow(ctx context.Context, why error) (giveBack func()) {
 	m, _ := From(ctx)
-	if _ = Refuse(ctx, refusal); m.Tether == nil {
-		return refusal
+	if m.Tether == nil {
+		endWork(ctx, why)
+		return func() {}
 	}
-	if m.Tether.Cut != nil {
-		m.Tether.Cut(refusal)
+	escapes := m.Tether.Escapes
+	escapes.borrowed.Store(&m, why)
+	ended := m.escape(why) // Before the work ends, since its request may then return and be followed by the next.
+	endWork(ctx, why)
+	return func() {
+		ended()
+		escapes.borrowed.Delete(&m)
 	}
-	if ctx.Err() != nil {
-		return refusal
+}
+
+func endWork(ctx context.Context, why error) Mark {
+	m, _ := From(ctx)
+	if _ = Refuse(ctx, why); m.Tether != nil && m.Tether.Cut != nil {
+		m.Tether.Cut(why)
 	}
+	return m
+}
+
+// escape counts a call that is about to be made on a baseline connection.
+func (m Mark) escape(why error) (ended func()) {
 	if !m.Tether.charged.Swap(true) {
-		m.Tether.Escapes.charge(m.Plan)
+		m.Tether.Escapes.charge(m.Plan, why)
 	}
 	if mono.Now() < m.FinishBy {
-		defer m.Stray()()
+		return m.Stray()
 	}
-	return call()
+	return func() {}
 }

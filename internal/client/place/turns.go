@@ -98,19 +98,6 @@ func (a *Attempt) EndRead(now mono.Time, stage int, took time.Duration, failed b
 	return nil
 }
 
-// FailRead notes that a read has failed, ahead of its EndRead.
-func (a *Attempt) FailRead(stage int) *pb.FromClient {
-	if stage < 0 || stage >= len(a.permit.reads) {
-		return nil
-	}
-	r := &a.permit.reads[stage]
-	if r.open == 0 || r.warned {
-		return nil
-	}
-	r.failed, r.warned = true, true
-	return a.tell(r.news(stage))
-}
-
 // Enter notes that work on a stage begins. That ends the plan's turns at the other stores that it has read.
 func (a *Attempt) Enter(now mono.Time, stage int) *pb.FromClient {
 	var news []*pb.StoreReads

@@ -32,6 +32,7 @@ class Run:
         self.exchanges: set[Exchange] = set()
         self.flushing = False
         self.outlived = False  # whether work that it started has read long after its cutoff
+        self.borrowed = False  # whether it has called baseline's client of a store
         self.reads: set[int] = set()
         self.on_join: set[Callable[[], None]] = set()  # are called when baseline comes to await one of its tasks
         self.interrupt: Callable[[], object] = lambda: None

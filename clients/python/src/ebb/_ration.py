@@ -1,7 +1,6 @@
 """Keeps a plan from starting while the work that it shares with baseline, or leaves behind, does harm."""
 
 import logging
-import threading
 
 from ._types import PlanError
 from .outcomes._guest import log
@@ -13,20 +12,23 @@ _SIGNED = "_ebb_ration"
 class Ration:
     """A read that baseline may share cannot be refused its turn. So the plan's later starts are."""
 
-    def __init__(self, plan: str) -> None:
-        self._left, self._plan = _AT_FIRST, plan
-        self._stopped = ""  # why
-        self.borrowing = threading.Lock()  # is held by a read that went to baseline's connections unasked
+    def __init__(self, plan: str, everyones: dict[str, "Ration"]) -> None:
+        self._left, self._plan, self._everyones = _AT_FIRST, plan, everyones
+        self._stopped = self._spent_on = ""  # why
+        self.loans: dict[int, str] = {}  # the plan's calls in progress on baseline's connections, with their errors
 
     def admit(self) -> None:
         if self._stopped:
             raise PlanError(self._stopped)
+        for ration in list(self._everyones.values()):
+            for why in list(ration.loans.values()):
+                raise PlanError(f"ebb: no plan starts while an earlier one has a baseline connection: {why}")
         self._left = min(self._left + 1 / _STARTS_FOR_ONE, _AT_FIRST)
         if self._left < 1:
-            raise PlanError("ebb: the plan is resting, since too many of its shared reads were made with no turn")
+            raise PlanError(f"ebb: the plan is resting, since too many of its reads had no turn: {self._spent_on}")
 
-    def spend(self) -> None:
-        self._left = max(self._left - 1, 0)
+    def spend(self, why: str = "baseline may share them") -> None:
+        self._left, self._spent_on = max(self._left - 1, 0), why
 
     def sign(self, error: PlanError) -> PlanError:
         """Marks an error as one that Ebb has given to this plan."""
@@ -40,7 +42,7 @@ class Ration:
 
 
 def of(plan: str, rations: dict[str, Ration]) -> Ration:
-    return rations.get(plan) or rations.setdefault(plan, Ration(plan))
+    return rations.get(plan) or rations.setdefault(plan, Ration(plan, rations))
 
 
 def stop_the_plan_behind(error: BaseException | None) -> None:

@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterator
 from contextvars import ContextVar
 
 from ._hand import in_hand
-from ._plan import Scope, Turn, current
+from ._plan import Run, Scope, Turn, current
 from ._types import PlanEnded, PlanError
 
 _LONG_LIVED = 1.0  # seconds past the cutoff, after which what a plan has started can only be working for others
@@ -38,25 +38,58 @@ def for_baseline(store: str) -> Iterator[None]:
     reads.quickest[store] = min(reads.quickest[store] or took, took)
 
 
-class Read(contextlib.ExitStack):
-    """Enter it, wait for the exchange of the turn that `ask` gives, if any, and call `begin`.
+@contextlib.contextmanager
+def borrowing(run: Run, why: str) -> Iterator[None]:
+    """Goes around a plan's call on baseline's client. It fails the plan, and no other starts meanwhile."""
+    if not run.borrowed:
+        run.borrowed = True
+        run.blame(PlanError(why))
+        run.ration.spend(why)
+    loan = run.session.next_id()
+    run.reads.add(loan)
+    run.ration.loans[loan] = why
+    try:
+        yield
+    finally:
+        del run.ration.loans[loan]
+        run.reads.discard(loan)
+        run.interrupt_if_due()
+
+
+class OwnRead(contextlib.ExitStack):
+    """A read on the plans' own client. Enter it, wait for the exchange of the turn that `ask` gives, and `begin`."""
+
+    def __init__(self, scope: Scope, store: str, wake: Callable[[], object]) -> None:
+        super().__init__()
+        self._scope, self._store, self._wake = scope, store, wake
+        self._turn: Turn | None = None
+
+    def ask(self) -> Turn | None:
+        self._turn = self.enter_context(self._scope.turn(self._store, self._wake))
+        return self._turn
+
+    def begin(self) -> None:
+        if self._turn:
+            self._turn.take()
+
+
+class Read(OwnRead):
+    """A read on a client that Ebb cannot see, which may go without a turn.
 
     Work that baseline may share gets no error of Ebb's, and waits only until baseline joins it.
     If it reads with no turn, its plan fails instead.
     """
 
     def __init__(self, scope: Scope, store: str, wake: Callable[[], object]) -> None:
-        super().__init__()
-        self._scope, self._store, self._wake = scope, store, wake
+        super().__init__(scope, store, wake)
         self._hand = in_hand.get(scope.hand)
-        self._turn: Turn | None = None
 
     def ask(self) -> Turn | None:
         run, hand = self._scope.run, self._hand
         if hand.baseline_waits():
             return None
         try:
-            self._turn = self.enter_context(self._scope.turn(self._store, self._wake))
+            super().ask()
         except PlanEnded:
             if not self._scope.may_serve_baseline():
                 raise
@@ -70,8 +103,7 @@ class Read(contextlib.ExitStack):
 
     def begin(self) -> None:
         try:
-            if self._turn:
-                self._turn.take()
+            super().begin()
         except PlanError as cause:
             why = f"ebb: a read that baseline may share had no turn, and was made without one: {cause}"
             error = PlanError(why) if self._hand.may_be_shared() else cause
@@ -90,7 +122,7 @@ class Read(contextlib.ExitStack):
                 self._leave_the_plan()
 
     def _leave_the_plan(self) -> None:
-        """The read is then baseline's own, and uses its connections."""
+        """The read is then baseline's own."""
         outside = current.set(None)
 
         @self.callback

@@ -2,13 +2,12 @@
 
 import copy
 import inspect
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager, nullcontext, suppress
+from collections.abc import Callable
+from contextlib import ExitStack
 from typing import Any, Protocol, TypeVar
 
 from ._plan import current
-from ._redis_again import Contact
-from ._redis_reads import Method, in_read
+from ._redis_reads import Around, Method, in_read, within
 from ._types import PlanEnded, PlanError
 
 R = TypeVar("R")
@@ -31,7 +30,7 @@ class _Nodes(Protocol):
 
 def refuse_plans(what: str) -> None:
     if scope := current.get():
-        with suppress(PlanError) if scope.may_serve_baseline() else nullcontext(), scope.step():
+        with scope.step():
             raise PlanError(f"ebb: a plan cannot use {what}, but only commands and pipelines of the store's client")
 
 
@@ -47,16 +46,6 @@ def apart_from(baseline: R, client: R) -> R:
     return own
 
 
-def server_of(client: object) -> tuple[object, ...]:
-    """Is equal for two clients whose connections go to the same places."""
-    if nodes := getattr(client, "nodes_manager", None):
-        reads = [getattr(client, name, None) for name in ("read_from_replicas", "load_balancing_strategy")]
-        return frozenset(nodes.startup_nodes), *reads
-    pool = getattr(client, "connection_pool", None)
-    address = [getattr(pool, "connection_kwargs", {}).get(name) for name in ("host", "port", "path", "db")]
-    return *address, getattr(pool, "service_name", None), getattr(pool, "is_master", None)
-
-
 def _pool_like(pool: _Pool) -> _Pool:
     """Each kind of pool keeps its arguments as attributes of the same names."""
     names = {name for kind in type(pool).__mro__[:-1] for name in inspect.signature(kind).parameters}
@@ -67,47 +56,72 @@ def _pool_like(pool: _Pool) -> _Pool:
     return type(pool)(**options)
 
 
-def guard(client: object, for_plans: bool, is_async: bool) -> None:
-    """Guards every connection that the client has, or will have."""
-
-    def admit() -> None:
-        if not (for_plans and in_read.get()):
-            refuse_plans("a Redis node or connection by itself")
+def guard(client: object, is_async: bool) -> None:
+    """Guards every connection that the plans' client has, or will have."""
 
     def guard_pool(pool: _Pool) -> None:
-        pool.get_connection = (_guarded_async if is_async else _guarded)(admit, pool.get_connection, pool.release)
+        pool.get_connection = (_guarded_async if is_async else _guarded)(pool.get_connection, pool.release)
 
     if pool := getattr(client, "connection_pool", None):
         guard_pool(pool)
     elif (nodes := getattr(client, "nodes_manager", None)) and is_async:
-        _guard_async_cluster(admit, nodes)
+        _each_connection(nodes, _guard_connection)
     elif nodes:
-        _guard_cluster(guard_pool, nodes)
+        _each_pool(nodes, guard_pool)
+
+
+def watch_nodes(nodes: _Nodes, around: Around, is_async: bool) -> None:
+    """Puts `around` about a plan's use of a connection of baseline's cluster, which it may reach through a node."""
+
+    def watch_connection(connection: Any) -> None:
+        connection.send_packed_command = within(around, connection.send_packed_command, is_async)
+        connection.read_response = within(around, connection.read_response, is_async)
+
+    def watch_pool(pool: _Pool) -> None:
+        get_connection, release = pool.get_connection, pool.release
+        lent: dict[object, ExitStack] = {}
+
+        def get(*args: object, **options: object) -> object:
+            if current.get() is None:
+                return get_connection(*args, **options)
+            with ExitStack() as loan:
+                loan.enter_context(around())
+                connection = get_connection(*args, **options)
+                lent[connection] = loan.pop_all()
+            return connection
+
+        def give_back(connection: object) -> None:
+            loan = lent.pop(connection, None)
+            try:
+                release(connection)
+            finally:
+                if loan:
+                    loan.close()
+
+        pool.get_connection, pool.release = get, give_back
+
+    if is_async:
+        _each_connection(nodes, watch_connection)
+    else:
+        _each_pool(nodes, watch_pool)
+
+
+def _admit() -> None:
+    if not in_read.get():
+        refuse_plans("a Redis node or connection by itself")
 
 
 def _has_ended() -> bool:
     scope = current.get()
-    return scope is not None and not scope.run.time_left() and not scope.may_serve_baseline()
+    return scope is not None and not scope.run.time_left()
 
 
-@contextmanager
-def _noting_contact() -> Iterator[None]:
-    contact = in_read.get() or Contact()
-    try:
-        yield
-    except Exception:
-        contact.had_none_to_give = True
-        raise
-    contact.gave_a_connection = True
-
-
-def _guarded(admit: Callable[[], None], get_connection: Method, release: Method) -> Method:
+def _guarded(get_connection: Method, release: Method) -> Method:
     """Also keeps back a command whose plan has ended while it waited for a connection, or for its handshake."""
 
     def get(*args: object, **options: object) -> object:
-        admit()
-        with _noting_contact():
-            connection = get_connection(*args, **options)
+        _admit()
+        connection = get_connection(*args, **options)
         if _has_ended():
             release(connection)
             raise PlanEnded
@@ -116,11 +130,10 @@ def _guarded(admit: Callable[[], None], get_connection: Method, release: Method)
     return get
 
 
-def _guarded_async(admit: Callable[[], None], get_connection: Method, release: Method) -> Method:
+def _guarded_async(get_connection: Method, release: Method) -> Method:
     async def get(*args: object, **options: object) -> object:
-        admit()
-        with _noting_contact():
-            connection = await get_connection(*args, **options)
+        _admit()
+        connection = await get_connection(*args, **options)
         if _has_ended():
             await release(connection)
             raise PlanEnded
@@ -129,50 +142,53 @@ def _guarded_async(admit: Callable[[], None], get_connection: Method, release: M
     return get
 
 
-def _guard_cluster(guard_pool: Callable[[_Pool], None], nodes: _Nodes) -> None:
+def _guard_connection(connection: Any) -> None:
+    """Is for an asyncio cluster, whose nodes have no pools, and connect as they send."""
+    send, receive = connection.send_packed_command, connection.read_response
+    withheld: Exception | None = None
+
+    async def send_if_wanted(*args: object, **options: object) -> None:
+        nonlocal withheld
+        withheld = None
+        try:
+            _admit()
+            if not connection.is_connected:
+                await connection.connect()
+                if _has_ended():
+                    raise PlanEnded
+        except (PlanEnded, PlanError) as refusal:
+            withheld = refusal
+        else:
+            await send(*args, **options)
+
+    async def receive_if_sent(*args: object, **options: object) -> object:
+        if withheld is not None:  # A node never frees a connection whose send has raised.
+            raise withheld
+        return await receive(*args, **options)
+
+    connection.send_packed_command, connection.read_response = send_if_wanted, receive_if_sent
+
+
+def _each_pool(nodes: _Nodes, prepare: Callable[[_Pool], None]) -> None:
     create = nodes.create_redis_node
 
-    def guarded(client: object) -> object:
+    def prepared(client: object) -> object:
         if pool := getattr(client, "connection_pool", None):
-            guard_pool(pool)
+            prepare(pool)
         return client
 
-    nodes.create_redis_node = lambda *args, **options: guarded(create(*args, **options))
+    nodes.create_redis_node = lambda *args, **options: prepared(create(*args, **options))
     for node in nodes.nodes_cache.values():
-        guarded(node.redis_connection)
+        prepared(node.redis_connection)
 
 
-def _guard_async_cluster(admit: Callable[[], None], nodes: _Nodes) -> None:
-    """Guards each connection, since these nodes have no pools, and connect as they send."""
+def _each_connection(nodes: _Nodes, prepare: Callable[[Any], None]) -> None:
     create = nodes.connection_kwargs["connection_class"]
 
-    def guarded(**options: object) -> object:
-        connection = create(**options)
-        send, receive = connection.send_packed_command, connection.read_response
-        withheld: Exception | None = None
-
-        async def send_if_wanted(*args: object, **options: object) -> None:
-            nonlocal withheld
-            withheld = None
-            try:
-                admit()
-                if not connection.is_connected:
-                    await connection.connect()
-                    if _has_ended():
-                        raise PlanEnded
-            except (PlanEnded, PlanError) as refusal:
-                withheld = refusal
-            else:
-                await send(*args, **options)
-
-        async def receive_if_sent(*args: object, **options: object) -> object:
-            if withheld is not None:  # A node never frees a connection whose send has raised.
-                raise withheld
-            return await receive(*args, **options)
-
-        connection.send_packed_command, connection.read_response = send_if_wanted, receive_if_sent
+    def prepared(**options: object) -> object:
+        prepare(connection := create(**options))
         return connection
 
-    nodes.connection_kwargs["connection_class"] = guarded
+    nodes.connection_kwargs["connection_class"] = prepared
     for node in nodes.startup_nodes.values():
-        node.connection_class = guarded
+        node.connection_class = prepared

@@ -1,130 +1,102 @@
-"""Each round trip to Redis as one read, in which every command needs its own good answer."""
+"""A round trip to Redis, as baseline's client makes it and as the plans' does."""
 
-import asyncio
-import hashlib
-import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, nullcontext, suppress
+from contextlib import AbstractContextManager, contextmanager, nullcontext
 from contextvars import ContextVar
 from typing import Any
-from weakref import WeakKeyDictionary, WeakValueDictionary
 
-from . import aio
-from ._hand import in_hand
-from ._plan import Scope, current
-from ._redis_again import Again, Contact
-from ._threads import read
+from . import _threads, aio
+from ._plan import Scope, current, scope_for
+from ._read import OwnRead, borrowing, for_baseline
 
 Method = Callable[..., Any]  # redis-py's are untyped, and return an awaitable under asyncio
-Fallback = Callable[..., Again | None]  # takes a round trip's arguments, just before it is made
+Around = Callable[[], AbstractContextManager[object]]
 
-_POLL = 0.001  # seconds
-
-in_read: ContextVar[Contact | None] = ContextVar("ebb_in_redis_read", default=None)
-
-# A command that got NOSCRIPT stays an unfinished step, until the plan runs that script with those keys and arguments.
-_owed: WeakKeyDictionary[Scope, dict[tuple[bytes, ...], list[int]]] = WeakKeyDictionary()
-
-_self_loading: WeakValueDictionary[bytes, Any] = WeakValueDictionary()  # redis-py's scripts, by hash
+in_read: ContextVar[bool] = ContextVar("ebb_in_redis_read", default=False)
 
 
-def noting_scripts(register_script: Method) -> Method:
-    def register(*args: object, **options: object) -> object:
-        script = register_script(*args, **options)
-        _self_loading[script.sha.encode()] = script
-        return script
+def within(around: Around, method: Method, is_async: bool) -> Method:
+    def call(*args: object, **options: object) -> object:
+        with around():
+            return method(*args, **options)
 
-    return register
+    async def call_async(*args: object, **options: object) -> object:
+        with around():
+            return await method(*args, **options)
+
+    return call_async if is_async else call
 
 
-def as_read(store: str, round_trip: Method, fallback: Fallback | None = None) -> Method:
-    def timed(*args: object, **options: object) -> object:
-        trip = _Trip(args, options, fallback)
-        with trip.as_redis_py_would_end(), read(store), trip.judged():
+def if_in_a_plan(store: str) -> AbstractContextManager[None]:
+    """Goes around any use of baseline's connections."""
+    if (scope := current.get()) is None:
+        return nullcontext()
+    return borrowing(
+        scope.run,
+        f"ebb: a plan called baseline's client of the store {store!r}. Have it call ebb.redis.for_plans(client), "
+        "or wait for what baseline has read",
+    )
+
+
+def on_baselines(store: str, is_async: bool, round_trip: Method) -> Method:
+    """Makes it at once, one time, and whoever asks."""
+    return within(lambda: if_in_a_plan(store) if current.get() else for_baseline(store), round_trip, is_async)
+
+
+def on_plans(store: str, is_async: bool, round_trip: Method) -> Method:
+    """Makes it in its plan's turn, and not once the plan has ended."""
+
+    def in_turn(scope: Scope, args: tuple[object, ...], options: dict[str, object]) -> object:
+        trip = _Trip(scope)
+        with trip.as_redis_py_would_end(), _threads.take_turn(scope, store, OwnRead), trip.judged():
             trip.answer = round_trip(*args, **options)
-        if trip.again is None:
-            return trip.answer
-        with trip.outside_the_plan() as may_send:
-            while not may_send():
-                time.sleep(_POLL)
-            return trip.again.send()
+        return trip.answer
 
-    return timed
+    async def in_turn_async(scope: Scope, args: tuple[object, ...], options: dict[str, object]) -> object:
+        trip = _Trip(scope)
+        with trip.as_redis_py_would_end():
+            async with aio._take_turn(scope, store, OwnRead):
+                with trip.judged():
+                    trip.answer = await round_trip(*args, **options)
+        return trip.answer
 
+    def call(*args: object, **options: object) -> object:
+        if in_read.get() or (args == ("PING",) and current.get() is None):
+            return round_trip(*args, **options)
+        scope = scope_for("the plans' Redis client")
+        if is_async:
+            return scope.async_step(lambda: in_turn_async(scope, args, options))
+        return in_turn(scope, args, options)
 
-def as_async_read(store: str, round_trip: Method, fallback: Fallback | None = None) -> Method:
-    def begin(*args: object, **options: object) -> object:
-        # The step begins now, so that it counts even if it is cancelled before its first turn.
-        step = scope.step(scope.begin(), even_late=True) if (scope := current.get()) else nullcontext()
-
-        async def timed() -> object:
-            trip = _Trip(args, options, fallback)
-            with trip.as_redis_py_would_end(), step:
-                async with aio.read(store):
-                    with trip.judged():
-                        trip.answer = await round_trip(*args, **options)
-            if trip.again is None:
-                return trip.answer
-            with trip.outside_the_plan() as may_send:
-                while not may_send():  # noqa: ASYNC110 - Its plan may have threads and several loops.
-                    await asyncio.sleep(_POLL)
-                return await trip.again.send()
-
-        return timed()
-
-    return begin
+    return call
 
 
 class _Trip:
-    """Redis-py raises for a missing script, which is no failure, and may return a pipeline's failures as values."""
+    """Redis-py raises for a missing script, which is no fault of the store's, and may return failures as values."""
 
-    def __init__(self, args: tuple[object, ...], options: dict[str, object], fallback: Fallback | None) -> None:
+    def __init__(self, scope: Scope) -> None:
         self.answer: object = None
-        self.again: Again | None = None  # is set once the trip has failed, if baseline's client must make it
-        self._args, self._options, self._fallback = args, options, fallback
-        self._scope = current.get()  # Inside a read that baseline may share, there is none.
+        self._scope = scope
         self._withheld: Exception | None = None  # It fails the plan, but is not raised to the caller.
         self._no_script: Exception | None = None
 
     @contextmanager
     def judged(self) -> Iterator[None]:
-        """Goes inside the read, and raises exactly when a plan's read has failed."""
-        if (scope := self._scope) is None:
-            yield
-            return
-        again = self._fallback(*self._args, **self._options) if self._fallback else None
-        contact = in_read.get() or Contact()  # A pipeline loads its scripts in reads of their own.
-
-        def failed(error: Exception) -> None:
-            if again and again.only_if_awaited and not in_hand.get(scope.hand).baseline_waits():
-                return
-            if again and scope.may_serve_baseline() and again.is_safe(error, contact):
-                scope.run.blame(error)
-                self.again, self._withheld = again, error
-
-        owed, outer = _owed.setdefault(scope, {}), in_read.set(contact)
+        """Goes inside the read, and raises exactly when the store has failed."""
+        outer = in_read.set(True)
         try:
             yield
         except Exception as error:
-            if type(error).__name__ != "NoScriptError" or not (script := _invocation(self._args)):
-                failed(error)
+            if type(error).__name__ != "NoScriptError":
                 raise
-            if again and scope.may_serve_baseline() and script[0] not in _self_loading:
-                self.again = again  # Baseline's server may have it, and the caller may have no way to load it.
-            else:
-                self._no_script = error
-            owed.setdefault(script, []).append(scope.begin())
-            return
+            self._scope.run.blame(error)  # The plan goes on, and may load the script for the next.
+            self._no_script = error
         finally:
             in_read.reset(outer)
         for each in self.answer if isinstance(self.answer, list) else ():
             if isinstance(each, Exception):
                 self._withheld = each
-                failed(each)
                 raise each
-        if owed and (steps := owed.get(_invocation(self._args))):
-            with scope.step(steps.pop(), even_late=True):
-                pass
 
     @contextmanager
     def as_redis_py_would_end(self) -> Iterator[None]:
@@ -136,36 +108,3 @@ class _Trip:
                 raise
         if self._no_script is not None:
             raise self._no_script
-
-    @contextmanager
-    def outside_the_plan(self) -> Iterator[Callable[[], bool]]:
-        """Gives a function that says when baseline's client may be used.
-
-        A plan's reads take one of its connections at a time, unless baseline is seen to wait for them.
-        """
-        assert self._scope
-        hand, ration, borrowed = in_hand.get(self._scope.hand), self._scope.run.ration, False
-
-        def may_send() -> bool:
-            nonlocal borrowed
-            return hand.baseline_waits() or (borrowed := ration.borrowing.acquire(blocking=False))
-
-        if not hand.baseline_waits():
-            ration.spend()
-        outside = current.set(None)
-        try:
-            yield may_send
-        finally:
-            if borrowed:
-                ration.borrowing.release()
-            with suppress(ValueError):  # A coroutine that is collected has left its context.
-                current.reset(outside)
-
-
-def _invocation(args: tuple[object, ...]) -> tuple[bytes, ...]:
-    """Is a script's hash with its keys and arguments, and empty for any other command."""
-    words = [bytes(arg) if isinstance(arg, bytes | bytearray | memoryview) else str(arg).encode() for arg in args]
-    name = words[0].upper().removesuffix(b"_RO") if len(words) > 1 else b""
-    if name == b"EVAL":
-        return (hashlib.sha1(words[1], usedforsecurity=False).hexdigest().encode(), *words[2:])
-    return tuple(words[1:]) if name == b"EVALSHA" else ()

@@ -19,7 +19,7 @@ from ._channel import Channel, Method
 from ._plan import Exchange, Metadata, Part, Scope, current, scope_for
 from ._race import Race
 from ._ration import Ration
-from ._read import Read, for_baseline
+from ._read import OwnRead, Read, for_baseline
 from ._session import LINGER, REDIAL, SILENCE, Outage, Session, disown_inherited
 from ._types import PlanError, Request, Result
 from ._workers import Signal
@@ -294,12 +294,14 @@ def _in_parts(most: int, code: Callable[[Part], T]) -> list[T]:
 @contextlib.contextmanager
 def read(store: str) -> Iterator[None]:
     """Wraps one round trip to a store. A plan first waits for its turn. Wrap baseline's reads too."""
-    if (scope := current.get()) is None:
-        with for_baseline(store):
-            yield
-        return
+    with take_turn(scope, store, Read) if (scope := current.get()) else for_baseline(store):
+        yield
+
+
+@contextlib.contextmanager
+def take_turn(scope: Scope, store: str, kind: type[OwnRead]) -> Iterator[None]:
     signal = Signal()
-    with Read(scope, store, signal.set) as reading:
+    with kind(scope, store, signal.set) as reading:
         if (turn := reading.ask()) and asyncio._get_running_loop():
             why = "ebb: waiting for a turn would block the event loop, so use `async with ebb.aio.read`"
             turn.refusal = PlanError(why)

@@ -14,7 +14,7 @@ from ._channel import Channel, Method
 from ._plan import Metadata, Part, Run, Scope, current, scope_for
 from ._race import Race
 from ._ration import Ration
-from ._read import Read, for_baseline
+from ._read import OwnRead, Read, for_baseline
 from ._session import LINGER, REDIAL, SILENCE, Outage, Session
 from ._types import PlanEnded, Request, Result
 from .outcomes import AgentOutcomes
@@ -358,8 +358,14 @@ async def read(store: str) -> AsyncIterator[None]:
         with for_baseline(store):
             yield
         return
+    async with _take_turn(scope, store, Read):
+        yield
+
+
+@contextlib.asynccontextmanager
+async def _take_turn(scope: Scope, store: str, kind: type[OwnRead]) -> AsyncIterator[None]:
     signal = _Signal()
-    with Read(scope, store, signal.set) as reading:
+    with kind(scope, store, signal.set) as reading:
         if turn := reading.ask():
             scope.run.session.flush()
             await signal.wait(turn.exchange.time_left())

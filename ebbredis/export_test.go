@@ -1,3 +1,0 @@
-package ebbredis
-
-var ReadCommands = readCommands

@@ -1,0 +1,101 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/base/extra"
+)
+
+// A Store is one that baseline and plans read through clients of their own. The client that a call is made on
+// decides how it is treated, so nothing here has to know who waits for the answer.
+type Store struct {
+	Name     string
+	borrowed error
+}
+
+// NewStore takes the words by which an error names the plans' client.
+func NewStore(name, plansClient string) *Store {
+	return &Store{name, fmt.Errorf("ebb: a plan called baseline's client of the store %q. Have it call %s, "+
+		"or take baseline's answer from an ebb.Shared", name, plansClient)}
+}
+
+// OnBaselines makes a call on baseline's client: at once, one time, and whoever asks.
+func (s *Store) OnBaselines(ctx context.Context, call func(context.Context) error) error {
+	if _, isExtra := extra.From(ctx); isExtra {
+		ctx, giveBack := s.Borrow(ctx)
+		defer giveBack()
+		return call(ctx)
+	}
+	return Read(ctx, s.Name, func() error { return call(ctx) })
+}
+
+// borrowedFor is how long past its plan's cutoff a call on baseline's client may last, if it has no limit of its own.
+const borrowedFor = time.Second
+
+// Borrow fails the extra work that is about to call baseline's client, and returns the context for that call.
+// Baseline may be waiting for the answer, so the work's end does not end it. giveBack may be called twice.
+func (s *Store) Borrow(work context.Context) (_ context.Context, giveBack func()) {
+	ended := extra.Borrow(work, s.borrowed)
+	deadline, limited := work.Deadline()
+	outlivesWork := work.Err() == nil || !limited
+	if plan := scopeOf(work); plan != nil {
+		cutoff, _ := plan.attempt.ctx.Deadline()
+		if outlivesWork = outlivesWork || deadline.After(cutoff); deadline.Equal(cutoff) {
+			deadline = cutoff.Add(borrowedFor)
+		}
+	}
+	if outlivesWork {
+		return work, sync.OnceFunc(ended)
+	}
+	ctx, cancel := context.WithDeadline(context.WithoutCancel(work), deadline)
+	return ctx, sync.OnceFunc(func() {
+		cancel()
+		ended()
+	})
+}
+
+// OnPlans makes a call on the plans' client. A plan's waits for its turn, and is not made once the plan has ended, even if it was detached.
+func (s *Store) OnPlans(ctx context.Context, call func() error) error {
+	if _, isExtra := extra.From(ctx); !isExtra {
+		return call()
+	}
+	plan, stage, err := storeStage(ctx, s.Name)
+	if err != nil {
+		return extra.Refuse(ctx, err)
+	}
+	return plan.call(ctx, func() error {
+		if err := plan.attempt.awaitTurn(ctx, stage, false); err != nil {
+			return err
+		}
+		return plan.attempt.readInTurn(stage, timed(call))
+	})
+}
+
+// Spoil keeps a plan from being served, but lets it go on, so that it can mend the cause for later ones. Call it inside OnPlans.
+func Spoil(ctx context.Context, why error) {
+	if plan := scopeOf(ctx); plan != nil {
+		plan.spoiled.CompareAndSwap(nil, &why)
+	}
+}
+
+// PlanHasEnded is false outside a plan.
+func PlanHasEnded(ctx context.Context) bool {
+	plan := scopeOf(ctx)
+	return plan != nil && plan.attempt.over() != nil
+}
+
+// OwnTimeout is a read's deadline, or zero if that is only its plan's cutoff. A read that
+// was sent is allowed to finish after its plan has ended, which keeps its connection usable.
+func OwnTimeout(ctx context.Context) time.Time {
+	own, _ := ctx.Deadline()
+	if plan := scopeOf(ctx); plan != nil {
+		// Nothing is sent under a timeout that has passed.
+		if cutoff, _ := plan.attempt.ctx.Deadline(); own.Equal(cutoff) || time.Until(own) <= 0 {
+			return time.Time{}
+		}
+	}
+	return own
+}

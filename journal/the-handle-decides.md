@@ -1,0 +1,36 @@
+# A store's client says whose a call is
+
+## The problem
+
+In 0.5 one client served baseline and plans, and Ebb moved a plan's call to a second client behind it. A plan may begin work that baseline joins, such as a cache's fill. So Ebb had to guess who would wait for each call, and send it again on baseline's client when the guess was wrong. That needed a list of commands that only read, a list of errors that mean "not run", a record of cursors and scripts, a look at the stack for `Script.Run`, and three private fields of go-redis.
+
+A review by a model counted 35 bugs in these 1,632 lines. Seven were still open, and one returned part of a set with no fault at all.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Keep guessing, and send every shared scan and pipeline to baseline's client | Not built. It mends the wrong answer, and adds to another open bug: those calls can use up baseline's pool. |
+| Two clients, and refuse a plan on baseline's | Not built. A program written for 0.5 would then fail the baselines that share its fills. |
+| Two clients, and serve a plan that uses baseline's | Not built. Its reads would take no turns, and the mistake would pass a unit test. |
+| **Two clients. A plan's call on baseline's is made, fails the plan, and is rationed** | Chosen. A program that has not been changed loses that plan, and no request. |
+
+The design of 0.5 is whole at commit b21539d9. The adapters went from 953 lines to 366 in Go, and from 679 to 439 in Python. About 150 came back as `client.Store`, which gRPC and HTTP share.
+
+## Details that were not obvious
+
+- **Failing the plan cancels its context, which would refuse the call after all.** So the call gets a context that keeps the caller's own timeout, and otherwise ends a second after the cutoff. With no end at all, one hung server would keep every plan from starting. Python puts off the plan's cancellation instead.
+- **`NOSCRIPT` needs no record.** If it ended the plan, the script would never be loaded. If it were no error, a plan that ignores it would be served in part. It now spoils the plan and lets it run on. That costs the plans in flight, once for each script and server.
+- **A handshake that outlasts its plan.** 0.5 kept the command back by overwriting its private arguments. Now the handshake fails, and a `PING` opens another connection. A wrong guess: one `PING` is not enough, since go-redis has a second pool for pipelines. The old test showed that.
+- **`ContextTimeoutEnabled` is needless.** The manual said that plans fail without it, and nothing checked. Ebb never puts the cutoff on a socket, and fails a plan whose read returns after its context has ended.
+- **Rings are compared by address**, since a shard's name is private. Replicas are paired by the names that they were first given.
+
+## What it costs
+
+- Users pass a second client, and give it their hooks.
+- A fill that baseline shares takes no turn. A plan that begins one in over 1% of its starts is held back.
+- Two things that private fields and rebuilt hook chains used to catch are now known issues: an ignored error in baseline's `AutoPipeline`, and a hook that is added after `Store` and hides an error. The plans' client refuses `context.Background()`, so that its own `AutoPipeline` cannot pass the store's limit unseen.
+
+## Not done
+
+`ebb.Read` and Python's `ebb.read` wrap a client that Ebb cannot see, so they still judge by the context or the task. Making them the plan's own would have deleted `detached.go` and `_flights.py`. But a program for 0.5 that shares such a read would then fail requests after an upgrade, with no warning.
