@@ -1,0 +1,141 @@
+//go:build linux
+
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"syscall"
+)
+
+// runOrder is one set-up's part of a race.
+type runOrder struct {
+	options
+	Setup         string
+	Hosts         []int
+	Front, Relay  string
+	Port          int
+	StepsPerMilli int
+}
+
+// runCmd starts a set-up's processes, and is its front end.
+type runCmd struct {
+	Order string `arg:""`
+}
+
+// site is a running set-up.
+type site struct {
+	runOrder
+	setup
+	log       *os.File
+	processes []*exec.Cmd
+	// baseline has the addresses and the processes of baseline's copies.
+	addrs []string
+	pids  []int
+}
+
+func (c *runCmd) Run() (err error) {
+	s := &site{}
+	if err := json.Unmarshal([]byte(c.Order), &s.runOrder); err != nil {
+		return err
+	}
+	if s.setup, err = parseSetup(s.Setup); err != nil {
+		return err
+	}
+	dir, err := os.MkdirTemp(s.Logs, "twin")
+	if err != nil {
+		return err
+	}
+	if s.Logs == "" {
+		defer os.RemoveAll(dir)
+	}
+	if s.log, err = os.Create(filepath.Join(dir, "log")); err != nil {
+		return err
+	}
+	places, err := newPlaces(s.setup)
+	defer places.remove()
+	if err != nil {
+		return err
+	}
+	defer s.stop()
+	if err := s.startAll(dir, places); err != nil {
+		return err
+	}
+	line, err := s.measure()
+	fmt.Println(s.Setup, line)
+	return err
+}
+
+func (s *site) nextAddr() string {
+	s.Port++
+	return "127.0.0.1:" + strconv.Itoa(s.Port)
+}
+
+func (s *site) startAll(dir string, places *places) error {
+	server, relay, config := s.nextAddr(), s.nextAddr(), filepath.Join(dir, "ebb.yaml")
+	plans := fmt.Sprintf("pools:\n  model: {kind: reserved}\nplans:\n  heavy: {uses: {model: %dus}, mode: live}\n", s.callMicros)
+	if err := os.WriteFile(config, []byte(plans), 0o644); err != nil {
+		return err
+	}
+	if err := os.Setenv("EBB_RELAYS", relay); err != nil {
+		return err
+	}
+	if _, err := s.start(s.Relay, nil, s.Ebb, "server", "--bootstrap", "--config", config, "--data", filepath.Join(dir, "data"),
+		"--listen", server, "--relay-listen", relay, "--http", "127.0.0.1:0"); err != nil {
+		return err
+	}
+	for cores := range slices.Chunk(s.Hosts, s.cores) {
+		if err := s.startHost(coreList(cores), places); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *site) startHost(cores string, places *places) error {
+	serve := func(addr string) []string {
+		return []string{
+			"env", "GOMAXPROCS=" + strconv.Itoa(s.threads), self(), "serve", addr, "--work", s.work,
+			"--queue=" + strconv.FormatBool(s.queue), "--gate=" + strconv.FormatBool(s.design == "gate"),
+		}
+	}
+	addr, other := s.nextAddr(), s.nextAddr()
+	pid, err := s.start(cores, places.baseline, serve(addr)...)
+	if err != nil {
+		return err
+	}
+	sidecar := []string{s.Ebb, s.design, "--pool", "model", "--http", s.nextAddr()}
+	switch s.design {
+	case "twin":
+		_, err = s.start(cores, places.twin, slices.Concat(sidecar, []string{"--beside", strconv.Itoa(pid), "--backend", "http://" + other, "--"}, serve(other))...)
+	case "proxy":
+		n := strconv.Itoa(s.cores)
+		_, err = s.start(cores, nil, append(sidecar, "--cores", n, "--slots", n, "--keep-free", strconv.Itoa(s.cores/2), "--backend", "http://"+addr, "--baseline", other)...)
+		addr = other
+	}
+	s.addrs, s.pids = append(s.addrs, addr), append(s.pids, pid)
+	return err
+}
+
+// start runs a command on some cores, under a wrapper that puts it in its place.
+func (s *site) start(cores string, wrapper []string, command ...string) (pid int, err error) {
+	cmd := exec.Command("taskset", slices.Concat([]string{"-c", cores}, wrapper, command)...)
+	cmd.Stdout, cmd.Stderr, cmd.Env = s.log, s.log, append(os.Environ(), s.env...)
+	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	if err := cmd.Start(); err != nil {
+		return 0, err
+	}
+	s.processes = append(s.processes, cmd)
+	return cmd.Process.Pid, nil
+}
+
+func (s *site) stop() {
+	for _, cmd := range slices.Backward(s.processes) {
+		_, _ = cmd.Process.Kill(), cmd.Wait()
+	}
+}
