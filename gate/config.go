@@ -72,6 +72,8 @@ type Config struct {
 	// RunningAnyPlan is Running for work that is some plan's, though it is not known whose, such as
 	// a call that an earlier process left. The stop of any one plan waits for it too.
 	RunningAnyPlan func() bool
+	// Beside is for `ebb twin` alone.
+	Beside beside
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 }

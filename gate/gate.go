@@ -114,6 +114,9 @@ func New(cfg Config) (*Gate, error) {
 	g.runners.next, g.runners.closed = make(chan func()), g.closed
 	g.host.ID, g.host.Pool, g.host.Shard, g.host.Version = rand.Uint64()|1, cfg.Pool, cfg.Shard, cfg.Version
 	g.host.CPU, g.host.Timed = owncpu.Used, !g.host.Unsliced
+	if cfg.Beside != nil {
+		g.host.CPU, g.host.Sight = nil, cfg.Beside.Sight
+	}
 	g.host.Admits = func(plan string) bool { return g.escapes.Admit(plan) == nil }
 	g.services.Interceptors, g.services.Stats, g.services.Refusal = cfg.Interceptors, cfg.StatsHandlers, cfg.refusal()
 	g.sched = sched.New(mono.Now(), g.host, effects{g}, g.meter)
@@ -240,6 +243,7 @@ func (g *Gate) stepLocked(f func(now mono.Time)) {
 	now := mono.Now()
 	f(now)
 	g.fitLocked(now)
+	g.licenseLocked(now)
 	g.quiet.Store(g.sched.Quiet())
 	g.held.Store(int32(g.sched.Jobs()))
 	g.shared.Store(g.sched.ServesBaseline())

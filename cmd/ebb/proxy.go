@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/alecthomas/kong"
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lanternfeed/ebb/ebbprom"
@@ -20,15 +21,12 @@ import (
 	"github.com/lanternfeed/ebb/transport"
 )
 
-type proxyCmd struct {
-	Pool     string   `required:"" help:"The backend's pool in the configuration."`
-	Shard    string   `help:"Its shard, in a sharded pool."`
-	Backend  string   `required:"" placeholder:"URL" help:"The model server: http://HOST:PORT or grpc://HOST:PORT."`
-	Slots    int      `required:"" help:"The most calls that the backend may have at once: at least its workers, or twice its batch size."`
-	Cores    int      `default:"1" help:"How many cores the backend counts as when it is fully used, for its pool's cost_per_hour (default ${default})."`
-	Baseline string   `placeholder:"ADDR" help:"Pass baseline traffic on this address through to the backend."`
-	KeepFree *int     `help:"Slots kept for baseline (default: half with --baseline, else none)."`
-	Relays   addrList `name:"relay" env:"EBB_RELAYS" default:"127.0.0.1:7410" placeholder:"ADDR" help:"Relays, separated by commas (default ${default})."`
+// backendFlags describe a model server that cannot be changed, and its sidecar's gate.
+type backendFlags struct {
+	Pool    string   `required:"" help:"The backend's pool in the configuration."`
+	Shard   string   `help:"Its shard, in a sharded pool."`
+	Backend string   `required:"" placeholder:"URL" help:"The model server: http://HOST:PORT or grpc://HOST:PORT."`
+	Relays  addrList `name:"relay" env:"EBB_RELAYS" default:"127.0.0.1:7410" placeholder:"ADDR" help:"Relays, separated by commas (default ${default})."`
 
 	ModelVersion string `env:"EBB_MODEL_VERSION" placeholder:"NAME" help:"The version of the backend's model. No reply mixes two, and value is recorded under the one that served."`
 
@@ -42,34 +40,23 @@ type proxyCmd struct {
 	WarmupType  string               `default:"application/json" help:"Its content type over HTTP (default ${default})."`
 	WarmupCount int                  `default:"20" help:"How many warm-up calls to make (default ${default})."`
 	Timeout     time.Duration        `default:"30s" help:"A backend that takes longer over one call is hung (default ${default})."`
-	Notice      time.Duration        `default:"200ms" help:"How long work may go on after SIGTERM or POST /reclaim (default ${default})."`
 	securityFlags
 }
 
-func (c *proxyCmd) config() (proxy.Config, error) {
+func (c *backendFlags) config() (proxy.Config, error) {
 	cfg := proxy.Config{
 		Gate: gate.Config{
 			Pool: c.Pool, Shard: c.Shard, Version: c.ModelVersion, Listen: c.Listen, Advertise: c.Advertise, Relays: c.Relays,
-			Transport: c.transport(), Slots: c.Slots, Cores: c.Cores, Logger: slog.Default(),
+			Transport: c.transport(), Logger: slog.Default(),
 		},
-		Backend: c.Backend, Baseline: c.Baseline, Health: c.Health, Timeout: c.Timeout, Notice: c.Notice,
-		Marks: "/dev/shm", // A pod's containers share it, and it goes with the pod or at a reboot, as the backend does.
-	}
-	if c.KeepFree != nil {
-		cfg.Gate.KeepFree = *c.KeepFree
-	} else if c.Baseline != "" {
-		cfg.Gate.KeepFree = (c.Slots + 1) / 2
+		Backend: c.Backend, Health: c.Health, Timeout: c.Timeout,
 	}
 	if c.Warmup != "" {
 		cfg.Warmup = proxy.Warmup{Target: c.Warmup, ContentType: c.WarmupType, Body: c.WarmupBody, Count: c.WarmupCount}
 	}
 	switch {
-	case c.Slots < 1:
-		return cfg, errors.New("--slots must be at least 1")
-	case cfg.Gate.KeepFree >= c.Slots:
-		return cfg, fmt.Errorf("keeping %d of %d slots free leaves none for extra work: see --keep-free", cfg.Gate.KeepFree, c.Slots)
-	case c.Timeout <= 0 || c.Notice < 0 || c.WarmupCount < 1:
-		return cfg, errors.New("--timeout and --warmup-count must be positive, and --notice must not be negative")
+	case c.Timeout <= 0 || c.WarmupCount < 1:
+		return cfg, errors.New("--timeout and --warmup-count must be positive")
 	case c.Warmup == "" && c.WarmupBody != nil:
 		return cfg, errors.New("--warmup-body needs --warmup")
 	case c.Warmup != "" && !strings.HasPrefix(c.Warmup, "/"):
@@ -78,6 +65,35 @@ func (c *proxyCmd) config() (proxy.Config, error) {
 		return cfg, errors.New("--health must start with / for an HTTP backend")
 	}
 	return cfg, checkAdvertised(c.Listen, c.Advertise)
+}
+
+type proxyCmd struct {
+	backendFlags
+	Slots    int           `required:"" help:"The most calls that the backend may have at once: at least its workers, or twice its batch size."`
+	Cores    int           `default:"1" help:"How many cores the backend counts as when it is fully used, for its pool's cost_per_hour (default ${default})."`
+	Baseline string        `placeholder:"ADDR" help:"Pass baseline traffic on this address through to the backend."`
+	KeepFree *int          `help:"Slots kept for baseline (default: half with --baseline, else none)."`
+	Notice   time.Duration `default:"200ms" help:"How long work may go on after SIGTERM or POST /reclaim (default ${default})."`
+}
+
+func (c *proxyCmd) config() (proxy.Config, error) {
+	cfg, err := c.backendFlags.config()
+	cfg.Gate.Slots, cfg.Gate.Cores, cfg.Baseline, cfg.Notice = c.Slots, c.Cores, c.Baseline, c.Notice
+	cfg.Marks = "/dev/shm" // A pod's containers share it, and it goes with the pod or at a reboot, as the backend does.
+	if c.KeepFree != nil {
+		cfg.Gate.KeepFree = *c.KeepFree
+	} else if c.Baseline != "" {
+		cfg.Gate.KeepFree = (c.Slots + 1) / 2
+	}
+	switch {
+	case c.Slots < 1:
+		return cfg, errors.New("--slots must be at least 1")
+	case cfg.Gate.KeepFree >= c.Slots:
+		return cfg, fmt.Errorf("keeping %d of %d slots free leaves none for extra work: see --keep-free", cfg.Gate.KeepFree, c.Slots)
+	case c.Notice < 0:
+		return cfg, errors.New("--notice must not be negative")
+	}
+	return cfg, err
 }
 
 // checkAdvertised refuses to announce an address, such as 0.0.0.0, that nobody else can dial.
@@ -109,18 +125,26 @@ func (c *proxyCmd) Run(ctx context.Context, out *console) error {
 	}
 	defer p.Close()
 
-	web, webListener, err := c.transport().HTTPServer(c.HTTP, proxyRoutes(p))
+	return c.serve(ctx, out, gateRoutes(p, ebbprom.Gate(p.Gate())), proxyAddrs{Gate: p.Gate().Addr(), Baseline: p.BaselineAddr()}, func(ctx context.Context) error {
+		p.Run(ctx)
+		return nil
+	})
+}
+
+// serve prints a sidecar's addresses, and serves its routes until run returns.
+func (c *backendFlags) serve(ctx context.Context, out *console, routes http.Handler, addrs proxyAddrs, run func(context.Context) error) error {
+	web, webListener, err := c.transport().HTTPServer(c.HTTP, routes)
 	if err != nil {
 		return badInput(fmt.Errorf("--http: %w", err))
 	}
 	defer webListener.Close()
-	addrs := proxyAddrs{Gate: p.Gate().Addr(), HTTP: c.webURL(webListener), Baseline: p.BaselineAddr()}
+	addrs.HTTP = c.webURL(webListener)
 	running, ctx := errgroup.WithContext(ctx)
 	// Probes and metrics go on for as long as baseline does.
 	draining, drained := context.WithCancel(context.WithoutCancel(ctx))
 	defer drained()
 	running.Go(func() error { return serveHTTP(draining, web, webListener) })
-	running.Go(func() error { p.Run(ctx); drained(); return nil })
+	running.Go(func() error { defer drained(); return run(ctx) })
 	running.Go(func() error {
 		return out.print(addrs, func(w io.Writer) {
 			fmt.Fprintf(w, "extra work\t%s\nmetrics\t%s/metrics\n", addrs.Gate, addrs.HTTP)
@@ -132,8 +156,16 @@ func (c *proxyCmd) Run(ctx context.Context, out *console) error {
 	return running.Wait()
 }
 
-func proxyRoutes(p *proxy.Proxy) http.Handler {
-	mux := newMux(p.Ready, ebbprom.Gate(p.Gate()))
+// gated is a proxy or a twin.
+type gated interface {
+	Gate() *gate.Gate
+	Ready() bool
+	Reclaim()
+	Resume()
+}
+
+func gateRoutes(p gated, metrics ...prometheus.Collector) http.Handler {
+	mux := newMux(p.Ready, metrics...)
 	for path, do := range map[string]func(){
 		"/reclaim": p.Reclaim,
 		"/resume":  p.Resume,

@@ -24,9 +24,10 @@ const shutdownGrace = 5 * time.Second
 var readers = []transport.Role{transport.Viewer, transport.Operator}
 
 // newMux has the routes that every long-running command serves. The probes need no certificate.
-func newMux(ready func() bool, own prometheus.Collector) *http.ServeMux {
+func newMux(ready func() bool, own ...prometheus.Collector) *http.ServeMux {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(own, ebbprom.Certificates(), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry.MustRegister(own...)
+	registry.MustRegister(ebbprom.Certificates(), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	mux := http.NewServeMux()
 	// One bad series must not silence the alerts that read the others.
 	mux.Handle("GET /metrics", transport.Require(promhttp.HandlerFor(registry, promhttp.HandlerOpts{ErrorHandling: promhttp.ContinueOnError}), readers...))

@@ -35,6 +35,8 @@ type Config struct {
 	Notice time.Duration
 	// Marks, if set, is a folder that outlasts the proxy, in which it tells the next one of hung calls.
 	Marks string
+	// Around is set by a twin.
+	Around Around
 }
 
 // Warmup is a call to repeat before the backend gets real work. The zero value is no warm-up.
@@ -93,6 +95,9 @@ func New(cfg Config) (*Proxy, error) {
 	b, addr, err := newBackend(cfg, p.slots)
 	if err != nil {
 		return nil, err
+	}
+	if cfg.Around != nil {
+		b = owned{b, cfg.Around}
 	}
 	p.addr, p.backend = addr, b
 	cfg.Gate.Standby, cfg.Gate.Running = true, p.holdsUpStop

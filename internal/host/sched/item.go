@@ -19,6 +19,7 @@ type item struct {
 	finishBy mono.Time
 	// abortedAt is when a job that had started was told to end.
 	abortedAt mono.Time
+	movedAt   mono.Time      // when it was last seen to get CPU, on a host with a Sight
 	call      *capacity.Call // nil unless the Scheduler has a server
 
 	ran                              time.Duration

@@ -132,14 +132,19 @@ func (u *usage) update(now mono.Time, l *Load, keepFree, unkept int) (busy, free
 	if keepFree == 0 {
 		free = dt*time.Duration(l.cores) - onCores
 	}
-	calls := l.ended.Load()
+	u.add(now, busy, free, l.ended.Load())
+	return busy, free
+}
+
+// add takes the core-time since the last reading, and how many calls have ever ended.
+func (u *usage) add(now mono.Time, busy, free time.Duration, calls int64) {
+	dt := now.Sub(u.at)
 	keep := float64(usageMemory) / float64(usageMemory+dt)
 	u.span = u.span*keep + dt.Seconds()
 	u.busy = u.busy*keep + busy.Seconds()
 	u.free = u.free*keep + free.Seconds()
 	u.calls = u.calls*keep + float64(calls-u.lastCalls)
 	u.at, u.lastCalls = now, calls
-	return busy, free
 }
 
 // spareCores is how many cores extra work has had to itself lately, on average.

@@ -56,6 +56,8 @@ type Config struct {
 	Timed bool
 	// Admits, if set, is asked as each job is about to start. One that it turns down is refused.
 	Admits func(plan string) bool
+	// Sight, if set, takes the place of the Load's counts. It needs Unsliced, and no CPU. Advance is due when its Taken changes.
+	Sight func() Sight
 }
 
 // Scheduler is not safe for concurrent use, but for its Load. After any call,
@@ -66,6 +68,7 @@ type Scheduler struct {
 	meter *meter.Gate
 	load  Load
 	usage usage
+	sight Sight // the last
 	rand  *rand.Rand
 
 	grant    lease.Grant
@@ -118,7 +121,7 @@ func New(now mono.Time, cfg Config, fx Effects, m *meter.Gate) *Scheduler {
 	if s.pauses = newPauses(cfg); cfg.Timed {
 		s.load.long = make(chan interval, mostUntold)
 	}
-	if cfg.Unsliced && cfg.KeepFree == 0 && cfg.Cores > 1 {
+	if cfg.Unsliced && cfg.KeepFree == 0 && cfg.Cores > 1 && cfg.Sight == nil {
 		s.server = capacity.New(cfg.Cores)
 	}
 	s.quiet.plan(now, s.rand)
@@ -181,7 +184,7 @@ func (s *Scheduler) Stopped() bool { return s.grant.Stopped }
 
 // Share is the part of the spare CPU that extra work may use now.
 func (s *Scheduler) Share(now mono.Time) float64 {
-	if s.off || now >= s.grant.Expires {
+	if s.off || now >= s.grant.Expires || s.cfg.Sight != nil && s.sight.Usable == 0 {
 		return 0
 	}
 	return s.grant.Share * s.ownShare()
@@ -262,7 +265,9 @@ func (s *Scheduler) Advance(now mono.Time) {
 	if now < s.grant.Expires {
 		s.due(s.grant.Expires)
 	}
-	s.runJobs(now, s.free())
+	if s.runJobs(now, s.free()); s.cfg.Sight != nil {
+		s.reportStarved(now)
+	}
 	s.spread(now)
 }
 
@@ -291,18 +296,22 @@ func (s *Scheduler) account(now mono.Time) {
 	if s.next < now {
 		dt = min(dt, max(0, s.next.Sub(s.usage.at))+mostLate)
 	}
-	busy, free := s.usage.update(now, &s.load, s.cfg.KeepFree, s.unkept())
+	var busy, free, ran time.Duration
+	if s.cfg.Sight != nil {
+		busy, free, ran = s.look(now)
+	} else {
+		busy, free = s.usage.update(now, &s.load, s.cfg.KeepFree, s.unkept())
+		for _, j := range s.jobs {
+			if j.running {
+				j.ran += dt
+				ran += dt
+			}
+		}
+	}
 	s.totals.BaselineBusy += busy
 	s.report.busy += busy
 	if s.leaveAt == 0 && !s.health.resting(now) {
 		s.report.usable += time.Duration(float64(free) * s.ownShare())
-	}
-	var ran time.Duration
-	for _, j := range s.jobs {
-		if j.running {
-			j.ran += dt
-			ran += dt
-		}
 	}
 	if s.server != nil && (s.ServesBaseline() || s.load.InFlight() > 0) {
 		s.server.Forget()
@@ -336,5 +345,5 @@ func (s *Scheduler) intake(now mono.Time) pb.Intake {
 func (s *Scheduler) checkCrowding() {
 	// The idle share of a one-core host whose queue would be as easily lengthened.
 	headroom := s.IdleShare() * math.Sqrt(float64(s.cfg.Cores))
-	s.crowded = !s.cfg.Unsliced && s.ServesBaseline() && (headroom < fullHeadroom || s.crowded && headroom < roomyHeadroom)
+	s.crowded = (!s.cfg.Unsliced || s.cfg.Sight != nil) && s.ServesBaseline() && (headroom < fullHeadroom || s.crowded && headroom < roomyHeadroom)
 }
