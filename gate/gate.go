@@ -123,7 +123,7 @@ func New(cfg Config) (*Gate, error) {
 	g.load = g.sched.Load()
 	g.census = newCensus(g.load, g.nudge)
 	if cfg.Slots > 0 {
-		g.slots = admission.New(cfg.Slots, nil)
+		g.slots = admission.New(cfg.Slots)
 	}
 	if g.host.KeepFree == g.host.Cores {
 		cfg.Logger.Warn("ebb gate: the CPU quota is too small for extra work beside baseline", "cpus", has.given, "least", leastQuota)

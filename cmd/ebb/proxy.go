@@ -73,6 +73,7 @@ type proxyCmd struct {
 	Cores    int           `default:"1" help:"How many cores the backend counts as when it is fully used, for its pool's cost_per_hour (default ${default})."`
 	Baseline string        `placeholder:"ADDR" help:"Pass baseline traffic on this address through to the backend."`
 	KeepFree *int          `help:"Slots kept for baseline (default: half with --baseline, else none)."`
+	Queues   bool          `env:"EBB_BACKEND_QUEUES" help:"With --baseline: the backend queues calls past its slots, and does not refuse them. Otherwise the proxy waits to see that."`
 	Notice   time.Duration `default:"200ms" help:"How long work may go on after SIGTERM or POST /reclaim (default ${default})."`
 }
 
@@ -80,6 +81,7 @@ func (c *proxyCmd) config() (proxy.Config, error) {
 	cfg, err := c.backendFlags.config()
 	cfg.Gate.Slots, cfg.Gate.Cores, cfg.Baseline, cfg.Notice = c.Slots, c.Cores, c.Baseline, c.Notice
 	cfg.Marks = "/dev/shm" // A pod's containers share it, and it goes with the pod or at a reboot, as the backend does.
+	cfg.Queues = c.Queues
 	if c.KeepFree != nil {
 		cfg.Gate.KeepFree = *c.KeepFree
 	} else if c.Baseline != "" {

@@ -30,15 +30,19 @@ type Counter struct {
 
 	take     func() Slot
 	patience time.Duration
+	made     time.Time
 
 	open, working, begun atomic.Int64
 	usual                atomic.Int64 // how long whole calls have taken lately, as a time.Duration
+	lastAnswer           atomic.Int64 // as a time.Duration since made, or -1
 }
 
 // NewCounter returns a Counter for a server that takes at most patience over an answer. A call that
 // has waited longer is taken for a subscription with nothing to report.
 func NewCounter(take func() Slot, patience time.Duration) *Counter {
-	return &Counter{take: take, patience: patience}
+	n := &Counter{take: take, patience: patience, made: time.Now()}
+	n.lastAnswer.Store(-1)
+	return n
 }
 
 // Open is how many calls have begun and not ended, idle ones included.
@@ -50,11 +54,16 @@ func (n *Counter) Working() int { return int(n.working.Load()) }
 // Begun is how many calls there have been.
 func (n *Counter) Begun() int64 { return n.begun.Load() }
 
+// AnsweredWithin reports whether any call has had an answer, or a part of one, in the last span.
+func (n *Counter) AnsweredWithin(span time.Duration) bool {
+	last := n.lastAnswer.Load()
+	return last >= 0 && time.Since(n.made)-time.Duration(last) < span
+}
+
 // Call is one call or stream. It is safe for concurrent use. Once it has ended its methods do
 // nothing, and the zero value has ended.
 type Call struct {
-	n        *Counter
-	follower Follower // may be nil
+	n *Counter
 
 	mu       sync.Mutex
 	open     bool
@@ -69,20 +78,10 @@ type Call struct {
 }
 
 // Begin counts a call that has opened, and has asked for nothing yet.
-func (n *Counter) Begin() *Call { return n.BeginWith(nil) }
-
-// Follower is told when a call goes idle, when it has traffic again, and when it no longer counts.
-type Follower interface {
-	Rest()
-	Resume()
-	End()
-}
-
-// BeginWith is Begin for a call that has a Follower.
-func (n *Counter) BeginWith(f Follower) *Call {
+func (n *Counter) Begin() *Call {
 	n.begun.Add(1)
 	n.open.Add(1)
-	c := &Call{n: n, follower: f, open: true, began: time.Now()}
+	c := &Call{n: n, open: true, began: time.Now()}
 	c.note(func() {})
 	return c
 }
@@ -94,11 +93,17 @@ func (c *Call) Asked() { c.note(func() { c.owed = true }) }
 func (c *Call) AskedAll() { c.note(func() { c.owed = c.owed || !c.answered }) }
 
 // Answered notes an answer, or a part of one. Headers are not one: servers send them before they compute.
-func (c *Call) Answered() { c.note(func() { c.owed, c.answered = false, true }) }
+func (c *Call) Answered() {
+	c.note(func() {
+		c.owed, c.answered = false, true
+		c.n.lastAnswer.Store(int64(time.Since(c.n.made)))
+	})
+}
 
 // End notes that the server has finished with the call.
 func (c *Call) End() {
 	c.close(func() {
+		c.n.lastAnswer.Store(int64(time.Since(c.n.made)))
 		if usual := c.n.usual.Load(); !c.rested {
 			took := int64(time.Since(c.began))
 			if usual != 0 {
@@ -174,9 +179,7 @@ func (c *Call) close(then func()) {
 func (c *Call) holdLocked(d time.Duration) {
 	if c.slot == nil {
 		c.n.working.Add(1)
-		if c.slot = c.n.take(); c.rested && c.follower != nil {
-			c.follower.Resume()
-		}
+		c.slot = c.n.take()
 	}
 	c.until = time.Now().Add(d)
 	if c.timer == nil {
@@ -205,7 +208,6 @@ func (c *Call) restLocked() {
 }
 
 func (c *Call) releaseLocked() {
-	defer c.tellLocked()
 	switch {
 	case c.slot == nil:
 		return
@@ -217,16 +219,6 @@ func (c *Call) releaseLocked() {
 	c.slot = nil
 	c.timer.Stop()
 	c.n.working.Add(-1)
-}
-
-func (c *Call) tellLocked() {
-	switch {
-	case c.follower == nil:
-	case c.open:
-		c.follower.Rest()
-	default:
-		c.follower.End()
-	}
 }
 
 type callKey struct{}

@@ -1,15 +1,15 @@
 package conduit
 
 import (
-	"context"
 	"errors"
 	"maps"
 	"math"
 	"sync"
 	"sync/atomic"
+	"time"
 
-	"github.com/lanternfeed/ebb/internal/host/admission"
 	"github.com/lanternfeed/ebb/internal/host/busy"
+	"github.com/lanternfeed/ebb/internal/host/ration"
 )
 
 // whole is the id of the call that a connection is counted as, where its own calls cannot be told apart.
@@ -18,10 +18,8 @@ const whole = 0
 // calls is what has been read of one connection's calls, by the goroutines of its two directions.
 // Each notes a message before it passes its last byte on, so the other has the note before any answer.
 type calls struct {
-	counter *busy.Counter
-	// With slots, a call may wait, until ctx ends.
-	slots *admission.Slots
-	ctx   context.Context
+	counter  *busy.Counter
+	headroom *ration.Headroom
 	// secure is whether the caller speaks TLS.
 	secure bool
 	rest   *rest
@@ -30,10 +28,6 @@ type calls struct {
 	protocol atomic.Pointer[protocol]
 	// http1 says that the backend may take what the caller sends for HTTP/1, whether or not it can be read.
 	http1 atomic.Bool
-	// credit is what an HTTP/2 server has added to the connection's window, less the data that it has been sent.
-	credit atomic.Int64
-	// held is the HTTP/2 stream that waits for a slot, or 0. Whoever clears it settles whether it is sent.
-	held atomic.Uint32
 
 	mu sync.Mutex
 	// open is by stream in HTTP/2. HTTP/1's requests are numbered from 1.
@@ -44,19 +38,19 @@ type calls struct {
 type call struct {
 	*busy.Call
 	method method
-	slot   *admission.Call
-	// sent is whether an HTTP/2 caller has ended its side of the stream.
-	sent bool
+	ticket ration.Ticket
 }
 
-// finish ends a call whose answer is whole.
-func (k call) finish(refused bool) {
-	if refused {
-		k.slot.MaybeRefused()
-	} else {
-		k.slot.Answered()
-	}
+// finish ends a call that has been taken, and whose answer is whole.
+func (k call) finish(outcome ration.Outcome) {
+	k.ticket.End(time.Now(), outcome)
 	k.End()
+}
+
+// cut ends a call that has been taken, and will get no whole answer.
+func (k call) cut(end func(*busy.Call)) {
+	k.ticket.End(time.Now(), ration.Unknown)
+	end(k.Call)
 }
 
 // protocol reads each direction of a connection to its end.
@@ -108,8 +102,7 @@ func (c *calls) beginLocked(id uint32, m method) call {
 		if c.open == nil {
 			c.open = map[uint32]call{}
 		}
-		slot := c.slots.Baseline()
-		c.open[id] = call{Call: c.counter.BeginWith(slot), method: m, slot: slot}
+		c.open[id] = call{Call: c.counter.Begin(), method: m, ticket: c.headroom.Baseline(time.Now())}
 	}
 	return c.getLocked(id)
 }
@@ -136,27 +129,15 @@ func (c *calls) take(id uint32) call {
 	return c.getLocked(id)
 }
 
-// markSent is get for a call whose caller will send no more.
-func (c *calls) markSent(id uint32) call {
+// refuse notes the head of a refusal. The call stays open for the rest of it.
+func (c *calls) refuse(id uint32) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if k, ok := c.open[id]; ok {
-		k.sent = true
+		k.ticket.End(time.Now(), ration.Refused)
+		k.ticket = ration.Ticket{}
 		c.open[id] = k
 	}
-	return c.getLocked(id)
-}
-
-// isSendingBelow reports whether the caller may have more to send for a call with a lesser id.
-func (c *calls) isSendingBelow(id uint32) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for other, k := range c.open {
-		if other < id && !k.sent {
-			return true
-		}
-	}
-	return false
 }
 
 // dropAbove drops the calls with greater ids.
@@ -177,7 +158,7 @@ func (c *calls) close() {
 func (c *calls) removeLocked(from uint32, end func(*busy.Call)) {
 	maps.DeleteFunc(c.open, func(id uint32, k call) bool {
 		if id >= from {
-			end(k.Call)
+			k.cut(end)
 		}
 		return id >= from
 	})

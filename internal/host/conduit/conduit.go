@@ -3,8 +3,8 @@
 // Each caller's connection gets one to the backend, and bytes, half-closes and resets are copied
 // between the two. The conduit speaks no protocol, so flow control, stream limits, cancellation and
 // GOAWAY are settled by the ends. It reads along only to count the calls in progress, and goes on
-// copying what it cannot read. It takes out a caller's Ebb-* headers, and it keeps extra work from
-// getting a call refused: see package admission. An HTTP/1 call that meets its backend's idle close
+// copying what it cannot read. It takes out a caller's Ebb-* headers, and never
+// holds a call back. An HTTP/1 call that meets its backend's idle close
 // here gets a new connection: see rest.
 package conduit
 
@@ -16,8 +16,8 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/wait"
-	"github.com/lanternfeed/ebb/internal/host/admission"
 	"github.com/lanternfeed/ebb/internal/host/busy"
+	"github.com/lanternfeed/ebb/internal/host/ration"
 	"github.com/lanternfeed/ebb/internal/wire/lanewire"
 	"github.com/lanternfeed/ebb/transport"
 )
@@ -28,8 +28,8 @@ const drainPoll = 10 * time.Millisecond
 type Conduit struct {
 	// Transport says whether the backend may be off loopback. Set it before Serve.
 	Transport transport.Config
-	// Slots, if set before Serve, holds back the calls whose slots extra work has taken.
-	Slots *admission.Slots
+	// Headroom, if set before Serve, is told of each connection and call, and of how the backend ends it.
+	Headroom *ration.Headroom
 
 	backend     string
 	calls       *busy.Counter
@@ -57,7 +57,7 @@ func (c *Conduit) serve(caller net.Conn) {
 	if transport.Check(caller, transport.Client) != nil {
 		return
 	}
-	defer c.Slots.Connection()()
+	defer c.Headroom.Connection()()
 	for ahead := []byte(nil); ; {
 		backend, err := c.dialFor(caller)
 		if err != nil {

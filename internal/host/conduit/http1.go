@@ -67,7 +67,6 @@ func (c *calls) http1Requests(t *tap) error {
 		k, persists := c.begin(id, methods[string(words[0])]), string(words[2]) == persistent
 		k.Asked()
 		t.advance(len(line))
-		c.awaitSlot(t, k)
 		h, err := readHead(t, true)
 		if err == nil {
 			err = skipBody(t, h, true, k.Asked)
@@ -107,9 +106,6 @@ func (c *calls) http1Responses(t *tap) error {
 		if err != nil {
 			return err
 		}
-		if IsRefusal(code) && h.closes {
-			c.slots.TurnedAway()
-		}
 		switch k := c.get(id); {
 		case code == http.StatusSwitchingProtocols || k.method == tunnel && code/100 == 2:
 			c.upgrade(h.upgrade)
@@ -126,7 +122,7 @@ func (c *calls) http1Responses(t *tap) error {
 		if err != nil {
 			return err
 		}
-		if c.take(id).finish(IsRefusal(code)); persists && !h.closes {
+		if c.take(id).finish(OutcomeOf(code, h.closes)); persists && !h.closes {
 			kept = id
 		}
 		id++

@@ -2,11 +2,12 @@ package conduit
 
 import (
 	"encoding/binary"
-	"errors"
-	"io"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+
+	"github.com/lanternfeed/ebb/internal/host/busy"
+	"github.com/lanternfeed/ebb/internal/host/ration"
 )
 
 const (
@@ -67,9 +68,7 @@ func (c *calls) http2Requests(t *tap) (err error) {
 		if f.Type == http2.FrameHeaders {
 			if f.StreamID > newest {
 				newest = f.StreamID
-				if err := c.holdStream(t, newest); err != nil {
-					return err
-				}
+				c.begin(newest, ordinary)
 			}
 			err = headers.pass(t, f)
 		} else {
@@ -78,56 +77,40 @@ func (c *calls) http2Requests(t *tap) (err error) {
 		if err != nil {
 			return err
 		}
-		c.passed(f)
-	}
-}
-
-// passed notes a frame of the caller's.
-func (c *calls) passed(f http2.FrameHeader) {
-	if f.Type == http2.FrameData {
-		c.credit.Add(-int64(f.Length))
-	}
-	if f.Type == http2.FrameRSTStream {
-		c.take(f.StreamID).Abandon()
-	} else if endsStream(f) {
-		c.markSent(f.StreamID).AskedAll()
+		if f.Type == http2.FrameRSTStream {
+			c.take(f.StreamID).cut((*busy.Call).Abandon)
+		} else if endsStream(f) {
+			c.get(f.StreamID).AskedAll()
+		}
 	}
 }
 
 func (c *calls) http2Responses(t *tap) error {
-	for refusals, served := newRefusals(), uint32(streamIDMask); ; {
+	for refusals := newRefusals(); ; {
 		f, err := peekFrameHeader(t, 0)
-		if errors.Is(err, io.EOF) && t.parsed == len(t.buf) && served >= c.held.Load() {
-			c.refuseHeld(t)
-		}
 		if err != nil {
 			return err
 		}
 		if c.protocol.Load() == &opaque {
 			return errUnreadable
 		}
-		if (f.Type == http2.FrameGoAway || f.Type == http2.FrameWindowUpdate && f.StreamID == 0) && f.Length >= 4 {
+		if f.Type == http2.FrameGoAway && f.Length >= 4 {
 			b, err := t.peek(frameHeaderSize + 4)
 			if err != nil {
 				return err
 			}
-			if n := binary.BigEndian.Uint32(b[frameHeaderSize:]) & streamIDMask; f.Type == http2.FrameGoAway {
-				served = n
-				c.dropAbove(n)
-			} else {
-				c.credit.Add(int64(n))
-			}
+			c.dropAbove(binary.BigEndian.Uint32(b[frameHeaderSize:]) & streamIDMask)
 		}
-		if c.slots != nil && refusals.ends(t, f) {
-			c.get(f.StreamID).slot.Refused()
+		if c.headroom != nil && refusals.ends(t, f) {
+			c.refuse(f.StreamID)
 		}
 		switch err := skipFrame(t, f, c.get(f.StreamID).Answered); {
 		case err != nil:
 			return err
 		case f.Type == http2.FrameRSTStream:
-			c.take(f.StreamID).Drop()
+			c.take(f.StreamID).cut((*busy.Call).Drop)
 		case endsStream(f):
-			c.take(f.StreamID).finish(false)
+			c.take(f.StreamID).finish(ration.Served)
 		}
 	}
 }

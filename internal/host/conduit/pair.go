@@ -49,7 +49,7 @@ func (c *Conduit) newPair(caller net.Conn, backend Dialed) *pair {
 	_, secure := caller.(*tls.Conn)
 	return &pair{
 		caller: end{Conn: caller, ahead: backend.Ahead}, backend: end{Conn: backend.Conn},
-		calls: calls{counter: c.calls, slots: c.Slots, ctx: c.ctx, secure: secure, rest: &rest{caller: caller, backend: backend.Conn}},
+		calls: calls{counter: c.calls, headroom: c.Headroom, secure: secure, rest: &rest{caller: caller, backend: backend.Conn}},
 	}
 }
 

@@ -7,21 +7,19 @@ import (
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc/codes"
+
+	"github.com/lanternfeed/ebb/internal/host/ration"
 )
 
-// IsRefusal reports whether an HTTP status is one that a full server answers with.
-func IsRefusal(status int) bool {
-	return status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable
-}
-
-// awaitSlot holds back the HTTP/1 call whose first line has been parsed, while extra work has its slot.
-// That line goes ahead, which no server can act on, so that the connection is not closed for being idle.
-func (c *calls) awaitSlot(t *tap, k call) {
-	if k.slot.MustWait() {
-		k.Asked()
-		t.send(t.parsed)
-		k.slot.Wait(c.ctx)
+// OutcomeOf tells the answers of a full server from the rest, by an HTTP status and whether the connection closes.
+func OutcomeOf(status int, closes bool) ration.Outcome {
+	switch {
+	case status != http.StatusTooManyRequests && status != http.StatusServiceUnavailable:
+		return ration.Served
+	case closes:
+		return ration.TurnedAway
 	}
+	return ration.Refused
 }
 
 // refusals reads along with the headers of HTTP/2 responses, for those of a server that is full.
@@ -37,7 +35,7 @@ func newRefusals() *refusals {
 		switch f.Name {
 		case ":status":
 			status, _ := strconv.Atoi(f.Value)
-			r.found = r.found || IsRefusal(status)
+			r.found = r.found || OutcomeOf(status, false) != ration.Served
 		case "grpc-status":
 			code, _ := strconv.Atoi(f.Value)
 			r.found = r.found || code == int(codes.ResourceExhausted) || code == int(codes.Unavailable)

@@ -21,7 +21,7 @@ var errUnreadable = errors.New("unreadable")
 // has arrived, parsed or not. So no mistake of a parser's can delay or change a byte, but for those
 // that the parser has asked to hold. Its first error sticks.
 type tap struct {
-	from interruptible
+	from io.Reader
 	to   io.Writer
 
 	buf          []byte
@@ -34,7 +34,7 @@ type tap struct {
 }
 
 func newTap(from io.Reader, to io.Writer) *tap {
-	return &tap{from: interruptible{Reader: from}, to: to, limit: maxUnit, buf: make([]byte, 0, bufferSize)}
+	return &tap{from: from, to: to, limit: maxUnit, buf: make([]byte, 0, bufferSize)}
 }
 
 // peek returns the next n bytes, which are valid until the next call.

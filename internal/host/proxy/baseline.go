@@ -20,6 +20,15 @@ const stragglers = 3 * time.Second
 // shortestRest keeps a busy backend from flooding the relays with withdrawals.
 const shortestRest = 500 * time.Millisecond
 
+// headroomPoll is how soon a backend with no headroom is withdrawn. Calls that come meanwhile wait outside it.
+const headroomPoll = 100 * time.Millisecond
+
+// shortages are logged, each once a minute at most.
+var shortages = map[ration.Shortage]string{
+	ration.AllNeeded: "baseline has needed every slot, and the backend may refuse calls past them, so it gets no extra work: give --queues if it does not",
+	ration.Refuses:   "the backend seems to refuse calls when it is full, so it gets no extra work until it is tried again",
+}
+
 // baseline is the port on which baseline passes through to the backend, counted against the slots.
 type baseline struct {
 	*conduit.Conduit
@@ -27,6 +36,7 @@ type baseline struct {
 	calls    *busy.Counter
 	pace     ration.Pace
 	crowding ration.Crowding
+	slowest  slowest
 	waited   wait.Signal // raised for a call that extra work has kept waiting
 	harmed   atomic.Bool // the last such call was judged on good evidence
 }
@@ -45,13 +55,14 @@ func (p *Proxy) passBaseline(backend string) (*baseline, error) {
 		return func() { b.answered(time.Since(began), extra > 0, over > 0 && over <= extra) }
 	}
 	b.Conduit = conduit.New(backend, b.calls, p.watcher.suspect)
-	b.Transport, b.Slots = p.cfg.Gate.Transport, p.slots
+	b.Transport, b.Headroom = p.cfg.Gate.Transport, p.headroom
 	go b.Serve(l)
 	return b, nil
 }
 
 // answered notes how long a call took, whether extra work was in the backend when it came, and whether that had its slot.
 func (b *baseline) answered(took time.Duration, beside, displaced bool) {
+	b.slowest.note(took)
 	cost := b.pace.Judge(took, beside)
 	if displaced {
 		cost = ration.CallsPerWait
@@ -62,25 +73,29 @@ func (b *baseline) answered(took time.Duration, beside, displaced bool) {
 	}
 }
 
-// ration tells set whether extra work has kept too much of baseline waiting, until ctx ends.
+// ration tells set whether extra work must stay out, for lack of headroom or because it has kept too much of baseline waiting, until ctx ends.
 func (b *baseline) ration(ctx context.Context, log *slog.Logger, set func(crowded bool)) {
-	var warned time.Time
-	for {
+	warned := map[string]time.Time{}
+	for ctx.Err() == nil {
+		shortage, excessive := b.Headroom.Shortage(time.Now()), b.crowding.Excessive(time.Now())
+		warning := shortages[shortage]
+		if excessive && b.harmed.Swap(false) {
+			warning = "baseline has been slower beside extra work, which must rest: keep more slots free, and see that the backend's workers share one queue"
+		}
+		if warning != "" && time.Since(warned[warning]) > time.Minute {
+			warned[warning] = time.Now()
+			log.Warn(warning)
+		}
+		crowded := excessive || shortage != ration.NoShortage
+		if set(crowded); crowded {
+			wait.Sleep(ctx, shortestRest)
+			continue
+		}
 		select {
 		case <-ctx.Done():
-			return
 		case <-b.waited:
+		case <-time.After(headroomPoll):
 		}
-		for b.crowding.Excessive(time.Now()) {
-			if b.harmed.Swap(false) && time.Since(warned) > time.Minute {
-				warned = time.Now()
-				log.Warn("baseline has been slower beside extra work, which must rest: keep more slots free, and see that the backend's workers share one queue")
-			}
-			if set(true); !wait.Sleep(ctx, shortestRest) {
-				return
-			}
-		}
-		set(false)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/gate"
+	"github.com/lanternfeed/ebb/internal/host/ration"
 )
 
 // The backend is like uvicorn with --limit-concurrency 4: it refuses any call while over three connections are open.
@@ -48,24 +49,14 @@ func TestABackendThatCountsIdleConnectionsRefusesNoBaselineOnceItHasRefusedExtra
 		defer idle.Close()
 	}
 	eventually(t, "three idle connections", func() bool { return open.Load() == 3 })
+	began := time.Now()
 	if r.warmUp(t.Context()) == nil {
 		t.Fatal("the backend took a fourth connection")
 	}
+	eventually(t, "the refusal to count", func() bool { return r.headroom.Shortage(began) == ration.Refuses })
 	_ = idle.Close()
 	eventually(t, "two idle connections", func() bool { return open.Load() == 2 })
-	go func() { _ = r.warmUp(t.Context()) }()
-	eventually(t, "the warm-up", func() bool { return r.inside.Load() == 1 })
-
-	served := make(chan bool, 1)
-	go func() { served <- r.post("/", nil) }()
-	select {
-	case <-served:
-		t.Fatal("the call was sent while the warm-up had the backend's last connection")
-	case <-time.After(100 * time.Millisecond):
-	}
-	eventually(t, "the call", func() bool { return r.baseline.calls.Open() == 1 && open.Load() == 4 })
-	open.Add(-1) // A busy machine may be slow to tell the backend of the warm-up's close.
-	if r.release <- struct{}{}; !<-served {
-		t.Error("the call was refused")
+	if r.headroom.Size(began) > 0 || !r.post("/", nil) {
+		t.Error("extra work may take the last connection, or the call was refused")
 	}
 }

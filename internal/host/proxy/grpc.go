@@ -20,7 +20,7 @@ import (
 
 	"github.com/lanternfeed/ebb/ebbhttp"
 	"github.com/lanternfeed/ebb/gate"
-	"github.com/lanternfeed/ebb/internal/host/admission"
+	"github.com/lanternfeed/ebb/internal/host/ration"
 	"github.com/lanternfeed/ebb/internal/wire/lanewire"
 	"github.com/lanternfeed/ebb/transport"
 )
@@ -32,8 +32,6 @@ const mostConnections = 64
 type grpcBackend struct {
 	health string
 	dial   func() (*grpc.ClientConn, error)
-	// slots, if not nil, hears of refusals.
-	slots *admission.Slots
 
 	mu     sync.Mutex
 	conns  []*grpc.ClientConn // nil until used
@@ -41,10 +39,10 @@ type grpcBackend struct {
 	closed bool
 }
 
-func newGRPCBackend(via transport.Config, addr, health string, size int, slots *admission.Slots) *grpcBackend {
+func newGRPCBackend(via transport.Config, addr, health string, size int) *grpcBackend {
 	n := min(max(size, 1), mostConnections)
 	return &grpcBackend{
-		slots: slots, health: health, dial: func() (*grpc.ClientConn, error) { return via.BackendGRPCClient(addr, withCallersUserAgents) },
+		health: health, dial: func() (*grpc.ClientConn, error) { return via.BackendGRPCClient(addr, withCallersUserAgents) },
 		conns: make([]*grpc.ClientConn, n), spread: spread{lines: make([]line, n)},
 	}
 }
@@ -60,9 +58,6 @@ func (b *grpcBackend) use(timed bool, call func(*grpc.ClientConn) error) error {
 		if err = call(conn); err == nil && timed {
 			took = time.Since(began)
 		}
-	}
-	if status.Code(err) == codes.ResourceExhausted { // Unavailable is also what a backend that is down gives.
-		b.slots.NoteRefusal()
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -124,6 +119,8 @@ func (b *grpcBackend) probe(ctx context.Context) error {
 	switch {
 	case status.Code(err) == codes.Unimplemented && b.health == "":
 		return nil
+	case status.Code(err) == codes.ResourceExhausted:
+		return refusal{err, ration.Refused}
 	case err == nil && reply.GetStatus() != healthpb.HealthCheckResponse_SERVING:
 		return fmt.Errorf("its health is %v", reply.GetStatus())
 	}

@@ -15,24 +15,25 @@ import (
 
 	"github.com/lanternfeed/ebb/ebbhttp"
 	"github.com/lanternfeed/ebb/gate"
-	"github.com/lanternfeed/ebb/internal/host/admission"
 	"github.com/lanternfeed/ebb/internal/host/conduit"
+	"github.com/lanternfeed/ebb/internal/host/ration"
 	"github.com/lanternfeed/ebb/transport"
 )
 
-var errSwitched = errors.New("the backend switched protocols, and extra work is one request and one answer")
+var (
+	errSwitched = errors.New("the backend switched protocols, and extra work is one request and one answer")
+	errRefused  = errors.New("the backend refused the call")
+)
 
 // httpBackend keeps no idle connection, since many servers leave a worker with each. It closes them
 // itself: asked for "Connection: close", some servers would not say where their answers end.
 type httpBackend struct {
 	via          transport.Config
 	addr, health string
-	// slots, if not nil, hears of refusals.
-	slots *admission.Slots
 }
 
-func newHTTPBackend(via transport.Config, addr, health string, slots *admission.Slots) *httpBackend {
-	return &httpBackend{via: via, addr: addr, health: health, slots: slots}
+func newHTTPBackend(via transport.Config, addr, health string) *httpBackend {
+	return &httpBackend{via: via, addr: addr, health: health}
 }
 
 // lent is a connection whose user may stop it, but whose owner closes it.
@@ -72,9 +73,14 @@ func (b *httpBackend) handler(guard guard) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		var got answer
 		err := guard(r.Context(), func(ctx context.Context) (err error) {
-			got, err = b.exchange(r.Clone(ctx))
+			if got, err = b.exchange(r.Clone(ctx)); err == nil && got.outcome != ration.Served {
+				return refusal{errRefused, got.outcome}
+			}
 			return err
 		})
+		if errors.Is(err, errRefused) {
+			err = nil // The caller gets the backend's own words.
+		}
 		if err == nil && got.status < http.StatusInternalServerError { // The backend's own error says more.
 			err = got.doubt
 		}
@@ -98,7 +104,8 @@ type answer struct {
 	header, trailer http.Header
 	body            []byte
 	// doubt is why the body may not be whole. The status and the header always are.
-	doubt error
+	doubt   error
+	outcome ration.Outcome
 }
 
 // exchange makes a call on a connection of its own. Only a whole answer lets that be reset:
@@ -133,11 +140,6 @@ func (b *httpBackend) exchangeOn(conn net.Conn, r *http.Request) (answer, error)
 		return answer{}, err
 	}
 	defer resp.Body.Close()
-	if conduit.IsRefusal(resp.StatusCode) {
-		if b.slots.NoteRefusal(); resp.Close {
-			b.slots.TurnedAway()
-		}
-	}
 	if resp.StatusCode == http.StatusSwitchingProtocols { // Its body would not end with the context.
 		return answer{}, errSwitched
 	}
@@ -152,7 +154,7 @@ func (b *httpBackend) exchangeOn(conn net.Conn, r *http.Request) (answer, error)
 	}
 	dropHopHeaders(resp.Header)
 	b.keepRedirectInside(resp)
-	return answer{resp.StatusCode, resp.Header, resp.Trailer, body, doubt}, err
+	return answer{resp.StatusCode, resp.Header, resp.Trailer, body, doubt, conduit.OutcomeOf(resp.StatusCode, resp.Close)}, err
 }
 
 // keepRedirectInside takes the backend's own address out of a redirect, which would lead extra work past the proxy.
@@ -198,7 +200,10 @@ func (b *httpBackend) expectOK(ctx context.Context, method string, call Warmup) 
 	}
 	got, err := b.exchange(r)
 	if err == nil && got.status/100 != 2 {
-		return fmt.Errorf("%s %s: status %d: %.200q", method, call.Target, got.status, got.body)
+		err = fmt.Errorf("%s %s: status %d: %.200q", method, call.Target, got.status, got.body)
+		if got.outcome != ration.Served {
+			return refusal{err, got.outcome}
+		}
 	}
 	return err
 }

@@ -34,7 +34,7 @@ func rawBackend(t *testing.T, serve func(*http.Request, net.Conn)) *httpBackend 
 			_ = conn.Close()
 		}
 	}()
-	return newHTTPBackend(transport.Config{}, l.Addr().String(), "/health", nil)
+	return newHTTPBackend(transport.Config{}, l.Addr().String(), "/health")
 }
 
 func callExtra(b *httpBackend, method string, header http.Header) *httptest.ResponseRecorder {

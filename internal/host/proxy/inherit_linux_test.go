@@ -101,7 +101,7 @@ func TestACallThatHangsInMidAnswerIsFoundForsaken(t *testing.T) {
 	ended := make(chan error)
 	go func() {
 		trace := &httptrace.ClientTrace{GotFirstResponseByte: hangUp}
-		ended <- newHTTPBackend(transport.Config{}, addr, "", nil).warm(httptrace.WithClientTrace(ctx, trace), Warmup{Target: "/"})
+		ended <- newHTTPBackend(transport.Config{}, addr, "").warm(httptrace.WithClientTrace(ctx, trace), Warmup{Target: "/"})
 	}()
 	call, err := backend.Accept()
 	if err != nil {

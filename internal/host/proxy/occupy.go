@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/extra"
+	"github.com/lanternfeed/ebb/internal/base/wait"
+	"github.com/lanternfeed/ebb/internal/host/ration"
 )
 
 // errHung is a call that has outlasted the timeout. It may still be running.
@@ -21,12 +24,31 @@ var errNoSlot = errors.New("the call was given up while it waited for a slot")
 // slotLag is how long after its answer a call still has its slot. Many servers answer first, and then count the call as over.
 const slotLag = 2 * time.Millisecond
 
+// roomPoll is how often a call that waits for headroom asks again.
+const roomPoll = time.Millisecond
+
+// refusal is an answer that a full server gives.
+type refusal struct {
+	error
+	outcome ration.Outcome
+}
+
+func (r refusal) Unwrap() error { return r.error }
+
+func outcomeOf(err error) ration.Outcome {
+	if err == nil {
+		return ration.Served
+	}
+	refused, _ := errors.AsType[refusal](err)
+	return refused.outcome
+}
+
 // guard runs a call of extra work, and tells the watcher if it fails.
 func (p *Proxy) guard(ctx context.Context, call func(ctx context.Context) error) error {
 	err := p.occupy(ctx, false, call)
 	if errors.Is(err, errHung) {
 		p.watcher.condemn(err)
-	} else if err != nil {
+	} else if err != nil && !errors.Is(err, errNoSlot) {
 		p.watcher.suspect()
 	}
 	return err
@@ -34,30 +56,30 @@ func (p *Proxy) guard(ctx context.Context, call func(ctx context.Context) error)
 
 // occupy counts a call that baseline could do without, and gives it a context that outlives the caller's.
 func (p *Proxy) occupy(ctx context.Context, warmup bool, call func(ctx context.Context) error) error {
-	leave, err := p.slots.Extra(ctx)
-	if err != nil {
-		return errNoSlot
+	ticket, ok := p.headroom.Extra(time.Now())
+	for ; !ok; ticket, ok = p.headroom.Extra(time.Now()) {
+		if !wait.Sleep(ctx, roomPoll) {
+			return errNoSlot
+		}
 	}
-	ran := p.slots.Trial()
 	p.extra.Add(1)
 	defer p.extra.Add(-1)
 	ctx, hangUp := context.WithCancel(context.WithoutCancel(ctx))
 	done := make(chan error, 1)
 	go func() {
 		defer hangUp()
-		defer time.AfterFunc(slotLag, leave)
 		defer context.AfterFunc(p.open, hangUp)()
-		done <- call(ctx)
+		err := call(ctx)
+		time.AfterFunc(slotLag, func() { ticket.End(time.Now(), outcomeOf(err)) })
+		done <- err
 	}()
 	began, note := time.Now(), mark{p: p}
 	retriable := func() bool { return warmup && p.isUnused() }
 	for _, limit := range []time.Duration{p.overdue(), p.cfg.Timeout} {
 		select {
 		case err := <-done:
-			if note.remove(); err == nil {
-				ran()
-			}
-			p.answered(time.Since(began))
+			note.remove()
+			p.slowest.note(time.Since(began))
 			return err
 		case <-time.After(time.Until(began.Add(limit))):
 		}
@@ -79,14 +101,18 @@ func (p *Proxy) occupy(ctx context.Context, warmup bool, call func(ctx context.C
 // overdue is when a call is marked, in case this proxy is killed before it knows whether the call hangs. To mark
 // every call would cost a healthy backend its slots at each kill, since nothing may show that they have ended.
 func (p *Proxy) overdue() time.Duration {
-	return min(max(2*time.Duration(p.slowest.Load()), p.cfg.Timeout/100), p.cfg.Timeout)
+	return min(max(2*p.slowest.get(), p.cfg.Timeout/100), p.cfg.Timeout)
 }
 
-// answered notes how long a call took. One that was slow counts half after 177 others.
-func (p *Proxy) answered(took time.Duration) {
-	slowest := p.slowest.Load()
-	p.slowest.Store(max(int64(took), slowest-slowest/256))
+// slowest is how long the slowest of some recent calls took. One that was slow counts half after 177 others.
+type slowest struct{ ns atomic.Int64 }
+
+func (s *slowest) note(took time.Duration) {
+	was := s.ns.Load()
+	s.ns.Store(max(int64(took), was-was/256))
 }
+
+func (s *slowest) get() time.Duration { return time.Duration(s.ns.Load()) }
 
 // isShared reports whether the backend is meant to serve baseline too.
 func (p *Proxy) isShared() bool { return p.baseline != nil || p.cfg.Gate.KeepFree > 0 }

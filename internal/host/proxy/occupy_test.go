@@ -100,9 +100,14 @@ func TestBaselineIsNotKeptAwayByAWarmUpThatCannotRun(t *testing.T) {
 	for name, block := range map[string]func(*Proxy){
 		"hung calls have its slots": func(p *Proxy) { p.gate.Baseline().End(); _ = p.warmUp(t.Context()) },
 		"the switch is off":         func(p *Proxy) { p.gate.SetOff(true) },
+		"baseline needs every slot": func(p *Proxy) {
+			for range 4 {
+				p.headroom.Baseline(time.Now())
+			}
+		},
 	} {
 		p, h := hangingProxy(t, 3, func(cfg *Config) { cfg.Baseline = "127.0.0.1:0" })
-		p.watcher.probe = func(context.Context) error { return nil }
+		p.watcher.probe = finds(nil)
 		block(p)
 		ctx, cancel := context.WithCancel(t.Context())
 		p.watcher.examine(ctx)
@@ -117,7 +122,7 @@ func TestBaselineIsNotKeptAwayByAWarmUpThatCannotRun(t *testing.T) {
 func TestBaselineThatBypassesTheProxyIsNotKeptAwayByAHungWarmUp(t *testing.T) {
 	p, h := hangingProxy(t, 3)
 	defer close(h.answer)
-	p.watcher.probe = func(context.Context) error { return nil }
+	p.watcher.probe = finds(nil)
 	if err := p.warmUp(t.Context()); !errors.Is(err, errHung) {
 		t.Fatal(err)
 	}
@@ -130,36 +135,16 @@ func TestBaselineThatBypassesTheProxyIsNotKeptAwayByAHungWarmUp(t *testing.T) {
 func TestAReplicasWarmUpsMayBeDroppedAtEachStartOfItsBackend(t *testing.T) {
 	p, h := hangingProxy(t, 0)
 	defer close(h.answer)
-	var health error
-	p.watcher.probe = func(context.Context) error { return health }
+	p.watcher.probe = finds(nil)
 	p.watcher.warm = func(context.Context) error { return nil }
 	p.watcher.examine(t.Context())
 	eventually(t, "readiness", p.Ready)
 	if err := p.warmUp(t.Context()); !errors.Is(err, errHeld) || (<-h.calls).Err() != nil {
 		t.Errorf("in a warm backend: %v", err)
 	}
-	health = errors.New("connection refused")
+	p.watcher.probe = finds(errDown)
 	p.watcher.examine(t.Context())
 	if err := p.warmUp(t.Context()); errors.Is(err, errHeld) || (<-h.calls).Err() == nil {
 		t.Errorf("after a restart: %v", err)
-	}
-}
-
-func TestSilentStreamsDelayNoCallOnceExtraWorkHasRunBeyondThem(t *testing.T) {
-	p, _ := hangingProxy(t, 2, func(cfg *Config) { cfg.Baseline, cfg.Timeout = "127.0.0.1:0", time.Hour })
-	for range 3 {
-		p.slots.Baseline().Rest()
-	}
-	_, _ = p.slots.Extra(t.Context())
-	if err := p.guard(t.Context(), func(context.Context) error { return nil }); err != nil {
-		t.Fatal(err)
-	}
-	call := p.slots.Baseline()
-	if call.MustWait() {
-		t.Error("a call waits though the backend has room")
-	}
-	call.End()
-	if p.slots.NoteRefusal(); !p.slots.Baseline().MustWait() {
-		t.Error("a backend that refuses is still trusted to have room")
 	}
 }

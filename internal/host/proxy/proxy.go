@@ -14,7 +14,7 @@ import (
 
 	"github.com/lanternfeed/ebb/gate"
 	"github.com/lanternfeed/ebb/internal/base/wait"
-	"github.com/lanternfeed/ebb/internal/host/admission"
+	"github.com/lanternfeed/ebb/internal/host/ration"
 )
 
 // Config describes one sidecar.
@@ -25,6 +25,8 @@ type Config struct {
 	Backend string
 	// Baseline, if set, is an address on which baseline is passed through to the backend.
 	Baseline string
+	// Queues states that the backend queues the calls that find no slot, and does not refuse them.
+	Queues bool
 	// Health is the path that an HTTP backend answers with 2xx, or the service that a gRPC backend
 	// reports as serving. Without it, an HTTP backend has only to accept a connection.
 	Health string
@@ -72,7 +74,7 @@ type Proxy struct {
 	watcher *watcher
 	// These two are nil without Config.Baseline.
 	baseline *baseline
-	slots    *admission.Slots
+	headroom *ration.Headroom
 
 	// The calls of extra work and of warm-ups that are in the backend: those within the timeout, and those past it.
 	extra, hung atomic.Int64
@@ -80,7 +82,7 @@ type Proxy struct {
 	warming atomic.Int64
 	// inherited is set while the backend may have extra work that an earlier proxy left.
 	inherited atomic.Bool
-	slowest   atomic.Int64 // how long the slowest of the recent calls took, as a time.Duration
+	slowest   slowest // of Ebb's own calls
 
 	open  context.Context // until Close
 	close context.CancelFunc
@@ -90,9 +92,9 @@ type Proxy struct {
 func New(cfg Config) (*Proxy, error) {
 	p := &Proxy{cfg: cfg}
 	if cfg.Baseline != "" {
-		p.slots = admission.New(cfg.Gate.Slots, p.overdue)
+		p.headroom = ration.NewHeadroom(cfg.Gate.Slots, cfg.Queues)
 	}
-	b, addr, err := newBackend(cfg, p.slots)
+	b, addr, err := newBackend(cfg)
 	if err != nil {
 		return nil, err
 	}
@@ -110,7 +112,7 @@ func New(cfg Config) (*Proxy, error) {
 	}
 	p.gate = g
 	p.open, p.close = context.WithCancel(context.Background())
-	p.watcher = newWatcher(joined{g}, p.probe, p.warmUp, cfg.Gate.Logger)
+	p.watcher = newWatcher(joined{g}, (&prober{Proxy: p}).probe, p.warmUp, cfg.Gate.Logger)
 	b.attach(g, p.guard)
 	if cfg.Baseline != "" {
 		if p.baseline, err = p.passBaseline(addr); err != nil {
@@ -120,7 +122,7 @@ func New(cfg Config) (*Proxy, error) {
 	return p, nil
 }
 
-func newBackend(cfg Config, slots *admission.Slots) (b backend, addr string, err error) {
+func newBackend(cfg Config) (b backend, addr string, err error) {
 	u, err := url.Parse(cfg.Backend)
 	if err == nil && u.Port() != "" && (u.Path == "" || u.Path == "/") {
 		via := cfg.Gate.Transport
@@ -129,9 +131,9 @@ func newBackend(cfg Config, slots *admission.Slots) (b backend, addr string, err
 		}
 		switch u.Scheme {
 		case "http":
-			return newHTTPBackend(via, u.Host, cfg.Health, slots), u.Host, nil
+			return newHTTPBackend(via, u.Host, cfg.Health), u.Host, nil
 		case "grpc":
-			return newGRPCBackend(via, u.Host, cfg.Health, cfg.Gate.Slots, slots), u.Host, nil
+			return newGRPCBackend(via, u.Host, cfg.Health, cfg.Gate.Slots), u.Host, nil
 		}
 	}
 	return nil, "", fmt.Errorf("backend %q: want http://HOST:PORT or grpc://HOST:PORT", cfg.Backend)

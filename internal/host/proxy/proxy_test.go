@@ -25,7 +25,9 @@ func eventually(t *testing.T, what string, done func() bool) {
 	}
 }
 
-// shared is a proxy before a backend of 8 slots that also serves baseline, with 4 kept free.
+func mayRefuse(cfg *Config) { cfg.Queues = false }
+
+// shared is a proxy before a backend of 8 slots and a queue that also serves baseline, with 4 kept free.
 type shared struct {
 	*Proxy
 	stop    context.CancelFunc
@@ -36,13 +38,17 @@ func startShared(t *testing.T, warmup Warmup, handler http.HandlerFunc) shared {
 	return startSharedWith(t, time.Hour, warmup, handler)
 }
 
-func startSharedWith(t *testing.T, timeout time.Duration, warmup Warmup, handler http.HandlerFunc) shared {
+func startSharedWith(t *testing.T, timeout time.Duration, warmup Warmup, handler http.HandlerFunc, adjust ...func(*Config)) shared {
 	backend := httptest.NewServer(handler)
 	t.Cleanup(backend.Close)
-	p, err := New(Config{
+	cfg := Config{
 		Gate:    gate.Config{Pool: "model", Slots: 8, KeepFree: 4, Logger: slog.New(slog.DiscardHandler)},
-		Backend: backend.URL, Baseline: "127.0.0.1:0", Health: "/health", Warmup: warmup, Timeout: timeout,
-	})
+		Backend: backend.URL, Baseline: "127.0.0.1:0", Queues: true, Health: "/health", Warmup: warmup, Timeout: timeout,
+	}
+	for _, f := range adjust {
+		f(&cfg)
+	}
+	p, err := New(cfg)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -14,7 +14,7 @@ func TestARedirectToTheBackendsOwnAddressStaysBehindTheProxy(t *testing.T) {
 		w.WriteHeader(http.StatusTemporaryRedirect)
 	}))
 	defer backend.Close()
-	b := newHTTPBackend(transport.Config{}, backend.Listener.Addr().String(), "", nil)
+	b := newHTTPBackend(transport.Config{}, backend.Listener.Addr().String(), "")
 	for to, want := range map[string]string{
 		backend.URL + "/v2/a%2Fb?c": "/v2/a%2Fb?c",
 		backend.URL + "//host/a":    backend.URL + "//host/a",

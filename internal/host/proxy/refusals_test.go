@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -13,14 +14,11 @@ import (
 	"testing"
 	"time"
 
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
+	"golang.org/x/net/http2"
 
 	"github.com/lanternfeed/ebb/gate"
 	"github.com/lanternfeed/ebb/internal/base/knownbug"
-	"github.com/lanternfeed/ebb/internal/host/admission"
-	"github.com/lanternfeed/ebb/transport"
+	"github.com/lanternfeed/ebb/internal/host/ration"
 )
 
 // refusing is a proxy before a backend that takes two calls at once, and answers 503 past that.
@@ -100,190 +98,131 @@ func (r *refusing) crowd(size int, arrived func() bool) (served bool) {
 	return <-result
 }
 
-func (r *refusing) holdsACall() bool { return r.baseline.calls.Open() == 2 }
+// fill makes two baseline calls at once, and reports whether both were served.
+func (r *refusing) fill() (served bool) {
+	eventually(r.t, "an empty backend", func() bool { return r.inside.Load()+r.extra.Load() == 0 && r.baseline.calls.Open() == 0 })
+	results := make(chan bool, 2)
+	for range 2 {
+		go func() { results <- r.post("/block", nil) }()
+	}
+	eventually(r.t, "a full backend", func() bool { return r.inside.Load() == 2 })
+	r.release <- struct{}{}
+	r.release <- struct{}{}
+	return <-results && <-results
+}
 
-func TestACallWhoseSlotExtraWorkHasIsNotSentToBeRefused(t *testing.T) {
+// takesExtraWork reports whether a call of extra work would go to the backend now.
+func (p *Proxy) takesExtraWork() bool {
+	ended, end := context.WithCancel(context.Background())
+	end()
+	return !errors.Is(p.occupy(ended, false, func(context.Context) error { return errDown }), errNoSlot)
+}
+
+func TestExtraWorkTakesNoSlotThatBaselineHasNeeded(t *testing.T) {
 	t.Parallel()
 	for _, http2 := range []bool{false, true} {
 		r := startRefusing(t, 2, http2)
+		if r.headroom.Size(time.Now()) != 2 || !r.fill() {
+			t.Fatal("an unused backend takes no extra work, or no baseline")
+		}
+		go func() { _ = r.warmUp(t.Context()) }()
 		for range 10 {
-			if !r.crowd(100_000, r.holdsACall) || r.refused.Load() > 0 {
-				t.Fatalf("with HTTP/2 %t, the call failed or the backend refused %d", http2, r.refused.Load())
+			if r.takesExtraWork() || !r.fill() || r.refused.Load() > 0 {
+				t.Fatalf("with HTTP/2 %t, extra work went in, a call failed or the backend refused %d", http2, r.refused.Load())
 			}
 		}
 	}
 }
 
-func TestARefusedHTTP1CallIsNotSentAgainAndDelaysNoOther(t *testing.T) {
+func TestARefusedHTTP1CallIsNotSentAgain(t *testing.T) {
 	t.Parallel()
-	r := startRefusing(t, 8, false)
-	for i, size := range []int{0, 1000, 8 << 20} {
-		calls := int64(i + 1)
-		if r.crowd(size, func() bool { return r.refused.Load() >= calls }) || r.refused.Load() != calls {
+	for _, size := range []int{0, 1000, 8 << 20} {
+		r := startRefusing(t, 8, false)
+		if r.crowd(size, func() bool { return r.refused.Load() > 0 }) || r.refused.Load() != 1 {
 			t.Fatalf("the backend got a call of %d bytes again after answering it", size)
 		}
 		// The backend closes during a large upload, so even a direct caller may get an error in place of its answer.
-		if size <= 1000 && r.turnedAway.Load() != calls {
+		if size <= 1000 && r.turnedAway.Load() != 1 {
 			t.Fatalf("a call of %d bytes did not get the backend's 503", size)
 		}
 	}
-	r.slots.Probe()
-	r.slots.Probe()
-	eventually(t, "the calls' end", func() bool { return r.baseline.calls.Open() == 0 })
-	if r.slots.Baseline().MustWait() {
-		t.Error("a call waits while slots are free")
-	}
 }
 
-func TestOneRefusalOverHTTP2TeachesTheBackendsLimit(t *testing.T) {
+func TestABackendThatRefusesWhenItIsFullGetsNoMoreExtraWork(t *testing.T) {
 	t.Parallel()
-	r := startRefusing(t, 8, true)
-	r.crowd(0, func() bool { return false })
-	for range 10 {
-		if !r.crowd(0, r.holdsACall) {
-			t.Fatal("a second call was refused")
+	for _, http2 := range []bool{false, true} {
+		r, began := startRefusing(t, 8, http2), time.Now()
+		r.crowd(0, func() bool { return false })
+		eventually(t, "the refusal to count", func() bool { return r.headroom.Shortage(began) == ration.Refuses })
+		if r.headroom.Size(began) > 0 {
+			t.Errorf("with HTTP/2 %t, it has room", http2)
 		}
 	}
 }
 
-// This test is expected to fail: journal/servers-that-refuse-when-full.md shows that no proxy can know of a limit
-// before the first refusal. The backend stands for any that is full while slots are free.
-func TestABackendThatIsFullBelowItsSlotsRefusesNoBaseline(t *testing.T) {
+// This test is expected to fail: journal/proxy-never-holds.md shows that no proxy can know of a limit before the first refusal.
+func TestABackendThatRefusesWhenItIsFullRefusesNoBaselineAtANewPeak(t *testing.T) {
 	t.Parallel()
 	for name, http2 := range map[string]bool{"HTTP1": false, "HTTP2": true} {
-		t.Run(name, func(t *testing.T) {
-			r, patience := startRefusing(t, 8, http2), time.Now().Add(5*time.Second)
-			served := r.crowd(0, func() bool { return time.Now().After(patience) })
-			knownbug.Shows(t, !served, "a warm-up got a baseline call refused")
-		})
+		for _, slots := range []int{2, 8} {
+			t.Run(fmt.Sprint(name, "/", slots), func(t *testing.T) {
+				served := startRefusing(t, slots, http2).crowd(0, func() bool { return false })
+				knownbug.Shows(t, !served, "a warm-up got a baseline call refused")
+			})
+		}
 	}
-}
-
-func TestAFullBackendIsProbedOnlyNowAndThen(t *testing.T) {
-	t.Parallel()
-	r := startRefusing(t, 2, false)
-	began := time.Now()
-	r.watcher.examine(t.Context())
-	eventually(t, "the warm-up", func() bool { return r.inside.Load() == 1 })
-	r.release <- struct{}{}
-	eventually(t, "readiness", r.Ready)
-	for range 2 {
-		r.slots.Baseline().Wait(t.Context())
-	}
-	if err := r.probe(t.Context()); !errors.Is(err, errUnprobed) && time.Since(began) < 2*time.Second {
-		t.Errorf("the probe went in: %v", err)
-	}
-	if r.watcher.examine(t.Context()); !r.Ready() {
-		t.Error("a probe that was left out counts as failed")
-	}
-	eventually(t, "a probe of a backend that stays full", func() bool { r.slots.Baseline().Answered(); return r.probe(t.Context()) == nil })
 }
 
 func TestAStreamThatHasPausedStillCountsTowardAFullBackend(t *testing.T) {
 	t.Parallel()
-	more := make(chan struct{})
-	s := startShared(t, Warmup{}, func(w http.ResponseWriter, r *http.Request) {
-		for r.URL.Path == "/events" && r.Context().Err() == nil {
-			_, _ = io.WriteString(w, ".")
-			_ = http.NewResponseController(w).Flush()
-			select {
-			case <-more:
-			case <-r.Context().Done():
-			}
-		}
-	})
-	resp, err := http.Get("http://" + s.BaselineAddr() + "/events")
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer resp.Body.Close()
-	for range 7 {
-		if _, err := s.slots.Extra(t.Context()); err != nil {
+	s, _ := stalling(t, mayRefuse)
+	for range 8 {
+		resp, err := http.Get("http://" + s.BaselineAddr() + "/events")
+		if err != nil {
 			t.Fatal(err)
 		}
-	}
-	mustWait := func() bool {
-		call := s.slots.Baseline()
-		defer call.End()
-		return call.MustWait()
+		defer resp.Body.Close()
 	}
 	eventually(t, "the pause", func() bool { return s.baseline.calls.Working() == 0 })
-	paused := mustWait()
-	more <- struct{}{}
-	if _, err := io.ReadFull(resp.Body, make([]byte, 2)); err != nil || !paused || !mustWait() {
-		t.Errorf("a call is sent to be refused: during the pause %v, %v", !paused, err)
+	if s.takesExtraWork() || s.headroom.Size(time.Now().Add(time.Hour)) > 0 {
+		t.Error("extra work goes in")
 	}
-	eventually(t, "another pause", func() bool { return s.baseline.calls.Working() == 0 })
-	resp.Body.Close()
-	eventually(t, "the stream's slot", func() bool { return !mustWait() })
+	eventually(t, "a withdrawal", func() bool { return s.Gate().Stats().Reclaiming })
 }
 
-func TestARefusedGRPCCallOfEbbsShowsThatIdleStreamsMayKeepTheirSlots(t *testing.T) {
+// A call that was held back could outlast the backend's idle timeout. Here extra work never leaves the only slot.
+func TestABaselineCallIsNeverHeld(t *testing.T) {
 	t.Parallel()
-	slots := admission.New(2, nil)
-	b := newGRPCBackend(transport.Config{}, "127.0.0.1:1", "", 2, slots)
-	defer b.close()
-	slots.Baseline().Rest()
-	first, _ := slots.Extra(t.Context())
-	defer first()
-	second, _ := slots.Extra(t.Context())
-	slots.Trial()() // The server seems to have run a third.
-	second()
-	mustWait := func() bool {
-		call := slots.Baseline()
-		defer call.End()
-		return call.MustWait()
-	}
-	before := mustWait()
-	_ = b.use(false, func(*grpc.ClientConn) error { return status.Error(codes.ResourceExhausted, "full") })
-	if after := mustWait(); before || !after {
-		t.Errorf("a call is held before the refusal: %t, and after it: %t", before, after)
-	}
-}
-
-func TestTheConnectionOfAHeldCallDoesNotLookIdle(t *testing.T) {
-	t.Parallel()
-	const line, rest = "GET / HTTP/1.1\r\n", "Host: a\r\n\r\n"
-	backend, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer backend.Close()
-	p, _ := hangingProxy(t, 0, func(cfg *Config) {
-		cfg.Gate.Slots, cfg.Backend, cfg.Baseline, cfg.Timeout = 1, "http://"+backend.Addr().String(), "127.0.0.1:0", time.Hour
-	})
-	leave, _ := p.slots.Extra(t.Context())
-	caller, err := net.Dial("tcp", p.BaselineAddr())
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer caller.Close()
-	_, _ = io.WriteString(caller, line+rest)
-	server, err := backend.Accept()
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer server.Close()
-	for _, want := range []string{line, rest} {
-		got := make([]byte, 100)
-		if n, err := server.Read(got); string(got[:n]) != want {
-			t.Fatalf("the backend got %q, want %q: %v", got[:n], want, err)
+	const getRoot = "\x82\x86\x84" // in HPACK
+	opening := bytes.NewBufferString(http2.ClientPreface)
+	_ = http2.NewFramer(opening, nil).WriteHeaders(http2.HeadersFrameParam{StreamID: 3, BlockFragment: []byte(getRoot), EndStream: true, EndHeaders: true})
+	for _, call := range []string{"GET / HTTP/1.1\r\nHost: a\r\n\r\n", opening.String()} {
+		backend, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
 		}
-		if want == line {
-			leave()
+		defer backend.Close()
+		p, h := hangingProxy(t, 0, func(cfg *Config) {
+			cfg.Gate.Slots, cfg.Backend, cfg.Baseline, cfg.Timeout = 1, "http://"+backend.Addr().String(), "127.0.0.1:0", time.Hour
+		})
+		defer close(h.answer)
+		go func() { _ = p.warmUp(t.Context()) }()
+		<-h.calls
+		caller, err := net.Dial("tcp", p.BaselineAddr())
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer caller.Close()
+		_, _ = io.WriteString(caller, call)
+		server, err := backend.Accept()
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer server.Close()
+		_ = server.SetReadDeadline(time.Now().Add(20 * time.Second))
+		got := make([]byte, len(call))
+		if n, err := io.ReadFull(server, got); string(got) != call {
+			t.Errorf("the backend got %q, want %q: %v", got[:n], call, err)
 		}
 	}
-}
-
-func TestAFewRefusalsOverHTTP1TeachTheBackendsLimit(t *testing.T) {
-	t.Parallel()
-	r := startRefusing(t, 8, false)
-	for range 4 {
-		r.crowd(0, func() bool { return false })
-		time.Sleep(5 * slotLag)
-	}
-	eventually(t, "a call that is held and served", func() bool {
-		began := time.Now()
-		return r.crowd(0, func() bool { return time.Since(began) > 200*time.Millisecond })
-	})
 }

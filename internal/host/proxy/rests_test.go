@@ -19,7 +19,7 @@ func (s shared) callAsExtra(t *testing.T, path string) {
 }
 
 // stalling answers /stall only once goOn has been called, and /events never ends.
-func stalling(t *testing.T) (s shared, goOn func()) {
+func stalling(t *testing.T, adjust ...func(*Config)) (s shared, goOn func()) {
 	over, goOn := context.WithCancel(t.Context())
 	return startSharedWith(t, 1000*time.Hour, Warmup{}, func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
@@ -30,7 +30,7 @@ func stalling(t *testing.T) (s shared, goOn func()) {
 			_ = http.NewResponseController(w).Flush()
 			<-t.Context().Done()
 		}
-	}), goOn
+	}, adjust...), goOn
 }
 
 func TestExtraWorkIsSoonBackAfterOneStallOfTheBackend(t *testing.T) {
@@ -68,7 +68,7 @@ func TestExtraWorkIsSoonBackAfterOneStallOfTheBackend(t *testing.T) {
 
 func TestIdleStreamsKeepNoCallBehindExtraWorkInABackendWithRoom(t *testing.T) {
 	t.Parallel()
-	s, goOn := stalling(t)
+	s, goOn := stalling(t, mayRefuse)
 	for range 7 {
 		resp, err := http.Get("http://" + s.BaselineAddr() + "/events")
 		if err != nil {
@@ -82,11 +82,11 @@ func TestIdleStreamsKeepNoCallBehindExtraWorkInABackendWithRoom(t *testing.T) {
 	defer goOn()
 	calls.Go(func() { s.callAsExtra(t, "/stall") })
 	eventually(t, "extra work in the eighth slot", func() bool { return s.extra.Load() == 1 })
-	s.callAsExtra(t, "/") // The backend runs a ninth.
 	answered := make(chan error, 1)
 	calls.Go(func() { answered <- s.get("/") })
 	eventually(t, "baseline's answer", func() bool { return len(answered) == 1 })
 	if err := <-answered; err != nil {
 		t.Error(err)
 	}
+	s.callAsExtra(t, "/") // The backend has shown that it takes a ninth.
 }

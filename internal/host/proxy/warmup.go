@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -31,15 +32,6 @@ func (p *Proxy) joinWithdrawn(ctx context.Context) {
 
 func (p *Proxy) isWarming() bool { return p.warming.Load() > 0 }
 
-func (p *Proxy) probe(ctx context.Context) error {
-	leave, ok := p.slots.Probe()
-	if !ok {
-		return errUnprobed
-	}
-	defer time.AfterFunc(slotLag, leave)
-	return p.backend.probe(ctx)
-}
-
 // joined is a gate that joinWithdrawn may have announced already.
 type joined struct{ *gate.Gate }
 
@@ -56,7 +48,7 @@ func (p *Proxy) warmUp(ctx context.Context) error {
 	for left := p.cfg.Warmup.Count; left > 0 && ctx.Err() == nil; {
 		width := min(left, p.room())
 		if width <= 0 {
-			if p.isBarred() || int(p.hung.Load()) >= p.cfg.Gate.Slots-p.cfg.Gate.KeepFree { // Either may last for good.
+			if p.isBarred() || int(p.hung.Load()) >= p.ownSlots() { // Either may last for good.
 				// Only for baseline's sake is a model that has hung given the benefit of the doubt.
 				p.watcher.excuse(p.hung.Load() > 0 || !p.isShared() && p.watcher.hungLast())
 			}
@@ -66,15 +58,21 @@ func (p *Proxy) warmUp(ctx context.Context) error {
 			continue
 		}
 		var round errgroup.Group
+		var unmade atomic.Int64
 		for range width {
 			p.warming.Add(1)
 			round.Go(func() error {
+				// One that waited long for headroom could begin after a stop.
+				ctx, cancel := context.WithTimeout(ctx, probeEvery)
+				defer cancel()
 				err := p.occupy(ctx, true, func(ctx context.Context) error {
 					defer p.warming.Add(-1)
 					return p.backend.warm(ctx, p.cfg.Warmup)
 				})
 				if errors.Is(err, errNoSlot) {
 					p.warming.Add(-1)
+					unmade.Add(1)
+					return nil
 				}
 				return err
 			})
@@ -82,7 +80,7 @@ func (p *Proxy) warmUp(ctx context.Context) error {
 		if err := round.Wait(); err != nil {
 			return fmt.Errorf("warm-up: %w", err)
 		}
-		left -= width
+		left -= width - int(unmade.Load())
 	}
 	return ctx.Err()
 }
@@ -96,15 +94,20 @@ func (p *Proxy) mayBeStopped() bool {
 	return stats.Stopped || stats.LeaseLeft == 0 && len(p.cfg.Gate.Relays) > 0
 }
 
+// ownSlots is the most calls that Ebb may have in the backend at present.
+func (p *Proxy) ownSlots() int {
+	return min(p.cfg.Gate.Slots-p.cfg.Gate.KeepFree, p.headroom.Size(time.Now()))
+}
+
 // room is how many slots a warm-up may take now. Its calls are no more needed than extra work, so
 // they keep to the same slots, the same switches and the same ration.
 func (p *Proxy) room() int {
-	if p.isBarred() || p.watcher.isCrowded() {
+	if p.isBarred() || p.baseline != nil && p.baseline.crowding.Excessive(time.Now()) {
 		return 0
 	}
 	room := p.cfg.Gate.Slots - p.cfg.Gate.KeepFree - int(p.extra.Load()+p.hung.Load())
 	if p.baseline != nil {
 		room -= p.baseline.calls.Working()
 	}
-	return room
+	return min(room, p.ownSlots())
 }

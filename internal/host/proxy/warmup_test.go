@@ -22,7 +22,7 @@ func TestAWarmUpThatCannotBeginHoldsUpNoStop(t *testing.T) {
 	for name, block := range map[string]func(*Proxy){
 		"the backend is down": func(*Proxy) {},
 		"the switch is off": func(p *Proxy) {
-			p.watcher.probe = func(context.Context) error { return nil }
+			p.watcher.probe = finds(nil)
 			p.gate.SetOff(true)
 		},
 	} {
@@ -56,7 +56,7 @@ func TestAProxyWithNoLeaseIsReadyWithoutAWarmUp(t *testing.T) {
 	for _, keepFree := range []int{0, 2} {
 		p, h := hangingProxy(t, keepFree, func(cfg *Config) { cfg.Gate.Relays = []string{"127.0.0.1:1"} })
 		close(h.answer)
-		p.watcher.probe = func(context.Context) error { return nil }
+		p.watcher.probe = finds(nil)
 		p.watcher.examine(t.Context())
 		if eventually(t, "readiness", p.Ready); len(h.calls) > 0 {
 			t.Error("it warmed up, though extra work may have been stopped")
@@ -117,7 +117,7 @@ func TestAHungReplicaIsUnreadyAgainAfterALongOutage(t *testing.T) {
 func TestAWarmUpThatNeverGotASlotHoldsUpNoStop(t *testing.T) {
 	p, _ := hangingProxy(t, 2, func(cfg *Config) { cfg.Baseline = "127.0.0.1:0" })
 	for range p.cfg.Gate.Slots {
-		defer p.slots.Baseline().End()
+		p.headroom.Extra(time.Now())
 	}
 	brief, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
 	defer cancel()

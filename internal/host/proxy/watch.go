@@ -10,18 +10,9 @@ import (
 	"github.com/lanternfeed/ebb/internal/base/wait"
 )
 
-const (
-	probeEvery   = 250 * time.Millisecond
-	probeTimeout = 2 * time.Second
-	// probeGap keeps a backend that fails every call from also getting a probe for each.
-	probeGap = 10 * time.Millisecond
-	// failureStands is how long a failed warm-up keeps a backend from baseline while no other can run.
-	// It outlasts a controller's restart. It has to end, since the model may have loaded meanwhile.
-	failureStands = time.Minute
-)
-
-// errUnprobed is a probe that was left out, since the backend is full.
-var errUnprobed = errors.New("the backend has no slot for a probe")
+// failureStands is how long a failed warm-up keeps a backend from baseline while no other can run.
+// It outlasts a controller's restart. It has to end, since the model may have loaded meanwhile.
+const failureStands = time.Minute
 
 // valve is the part of a gate that the watcher turns.
 type valve interface {
@@ -36,18 +27,20 @@ type valve interface {
 // A failed call only brings the next probe forward. If it closed the valve, one request that the
 // backend chokes on would take the replica away from everybody.
 type watcher struct {
-	valve       valve
-	probe, warm func(context.Context) error
-	log         *slog.Logger
-	wake        wait.Signal
+	valve valve
+	probe func(context.Context) finding
+	warm  func(context.Context) error
+	log   *slog.Logger
+	wake  wait.Signal
 
 	mu        sync.Mutex // held while turning the valve, so that turns keep their order
-	alive     bool       // the last probe passed
+	alive     bool       // as the last probe found
 	healthy   bool
 	reclaimed bool
-	leaving   bool   // the notice is for good
-	crowded   bool   // extra work has kept too much of baseline waiting
-	announced bool   // the valve has been opened at least once
+	leaving   bool // the notice is for good
+	crowded   bool // extra work must stay out for baseline's sake
+	announced bool // the valve has been opened at least once
+	everWarm  bool
 	warmed    bool   // the backend has been, and cannot have restarted since
 	excused   bool   // a warm-up could not go on
 	complaint string // the last failure logged
@@ -60,44 +53,42 @@ type watcher struct {
 	spoil context.CancelFunc
 }
 
-func newWatcher(v valve, probe, warm func(context.Context) error, log *slog.Logger) *watcher {
+func newWatcher(v valve, probe func(context.Context) finding, warm func(context.Context) error, log *slog.Logger) *watcher {
 	return &watcher{valve: v, probe: probe, warm: warm, log: log, wake: wait.NewSignal()}
 }
 
 func (w *watcher) run(ctx context.Context) {
 	for {
-		w.examine(ctx)
-		if !wait.Sleep(ctx, probeGap) {
+		found := w.examine(ctx)
+		if !wait.Sleep(ctx, found.leastRest) {
 			return
 		}
 		select {
 		case <-ctx.Done():
 			return
 		case <-w.wake:
-		case <-time.After(probeEvery - probeGap):
+		case <-time.After(found.rest - found.leastRest):
 		}
 	}
 }
 
-func (w *watcher) examine(ctx context.Context) {
-	probing, cancel := context.WithTimeout(ctx, probeTimeout)
-	err := w.probe(probing)
-	timedOut := probing.Err() != nil
-	cancel()
-	if ctx.Err() != nil || errors.Is(err, errUnprobed) {
-		return
+func (w *watcher) examine(ctx context.Context) finding {
+	found := w.probe(ctx)
+	if ctx.Err() != nil || found.skipped {
+		return found
 	}
 	w.change(0, func() {
-		switch w.alive = err == nil; {
-		case err != nil:
-			w.warmed, w.unanswered = w.warmed && timedOut, w.unanswered && timedOut
-			w.condemnLocked(err)
+		switch w.alive = found.alive; {
+		case found.err != nil:
+			w.warmed, w.unanswered = w.warmed && found.timedOut, w.unanswered && found.timedOut
+			w.condemnLocked(found.err)
 		case !w.healthy && w.spoil == nil:
 			var warming context.Context
 			warming, w.spoil = context.WithCancel(ctx)
 			go w.warmUp(warming)
 		}
 	})
+	return found
 }
 
 // warmUp runs beside the probes, which baseline's readiness goes by.
@@ -113,7 +104,7 @@ func (w *watcher) warmUp(ctx context.Context) {
 			}
 		default:
 			w.log.Info("the backend is ready")
-			w.healthy, w.warmed, w.unanswered, w.complaint = true, true, false, ""
+			w.healthy, w.everWarm, w.warmed, w.unanswered, w.complaint = true, true, true, false, ""
 		}
 		w.spoil()
 		w.spoil = nil
@@ -198,7 +189,7 @@ func (w *watcher) offering() bool {
 func (w *watcher) serving() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.alive && (w.announced || w.excused) && !w.reclaimed
+	return w.alive && (w.everWarm || w.excused) && !w.reclaimed
 }
 
 func (w *watcher) wasWarm() bool {
@@ -210,11 +201,5 @@ func (w *watcher) wasWarm() bool {
 func (w *watcher) wasReady() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.announced || w.excused
-}
-
-func (w *watcher) isCrowded() bool {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return w.crowded
+	return w.everWarm || w.excused
 }

@@ -59,11 +59,18 @@ func (s *story) after(d time.Duration, want ...string) {
 
 var errDown = errors.New("connection refused")
 
+// finds is a probe that is answered at once.
+func finds(err error) func(context.Context) finding {
+	return func(context.Context) finding {
+		return finding{err: err, alive: err == nil, rest: probeEvery, leastRest: probeGap}
+	}
+}
+
 // tell starts a watcher whose backend is down at first.
 func tell(t *testing.T, plot func(*story)) {
 	synctest.Test(t, func(t *testing.T) {
 		s := &story{t: t, down: errDown}
-		probe := func(context.Context) error { down, _ := s.backend(); return down }
+		probe := func(ctx context.Context) finding { down, _ := s.backend(); return finds(down)(ctx) }
 		warm := func(context.Context) error {
 			_, cold := s.backend()
 			if cold == nil {
@@ -167,5 +174,17 @@ func TestANoticeCutsARestShort(t *testing.T) {
 		s.setCrowded(true, time.Minute)
 		s.setReclaimed(true, time.Second)
 		s.after(0, "reclaim 1m0s", "reclaim 1s")
+	})
+}
+
+func TestABackendWithNoRoomForExtraWorkIsFitForBaseline(t *testing.T) {
+	tell(t, func(s *story) {
+		s.setCrowded(true, time.Minute)
+		s.setBackend(nil, nil)
+		if s.after(time.Second, "warm"); !s.serving() {
+			t.Error("it is not")
+		}
+		s.setCrowded(false, 0)
+		s.after(0, "ready")
 	})
 }

@@ -1,0 +1,189 @@
+package proxy
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lanternfeed/ebb/gate"
+	"github.com/lanternfeed/ebb/internal/base/wait"
+	"github.com/lanternfeed/ebb/internal/host/busy"
+	"github.com/lanternfeed/ebb/internal/host/ration"
+)
+
+// checked is a backend of four slots on virtual time, with a watcher.
+type checked struct {
+	backend
+	*watcher
+	t     *testing.T
+	proxy *Proxy
+	// A check takes so long, as a time.Duration, and is refused if refuses is set.
+	takes   atomic.Int64
+	refuses atomic.Bool
+	probes  atomic.Int64
+}
+
+type uncounted struct{}
+
+func (uncounted) End()     {}
+func (uncounted) Discard() {}
+
+func (c *checked) probe(ctx context.Context) error {
+	if c.probes.Add(1); !wait.Sleep(ctx, time.Duration(c.takes.Load())) {
+		return ctx.Err()
+	}
+	if c.refuses.Load() {
+		return refusal{errors.New("status 503"), ration.Refused}
+	}
+	return nil
+}
+
+func (*checked) warm(context.Context, Warmup) error { return nil }
+
+func check(t *testing.T, takes time.Duration, queues bool, plot func(*checked)) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &checked{t: t}
+		c.takes.Store(int64(takes))
+		c.proxy = &Proxy{
+			cfg: Config{Gate: gate.Config{Slots: 4}, Timeout: 30 * time.Second}, backend: c, headroom: ration.NewHeadroom(4, queues),
+			baseline: &baseline{calls: busy.NewCounter(func() busy.Slot { return uncounted{} }, 30*time.Second)},
+		}
+		c.watcher = newWatcher(new(story), (&prober{Proxy: c.proxy}).probe, func(context.Context) error { return nil }, slog.New(slog.DiscardHandler))
+		go c.run(t.Context())
+		plot(c)
+	})
+}
+
+// call has callers make baseline calls of one length, back to back, until stop. They are answered unless the backend is frozen.
+func (c *checked) call(callers int, takes time.Duration, frozen *atomic.Bool) (stop func()) {
+	ctx, stop := context.WithCancel(c.t.Context())
+	for range callers {
+		go func() {
+			for b, going := c.proxy.baseline, true; going; {
+				call, ticket := b.calls.Begin(), c.proxy.headroom.Baseline(time.Now())
+				call.Asked()
+				going = wait.Sleep(ctx, takes)
+				b.slowest.note(takes)
+				if ticket.End(time.Now(), ration.Unknown); frozen != nil && frozen.Load() {
+					call.Drop()
+				} else {
+					call.End()
+				}
+			}
+		}()
+	}
+	return stop
+}
+
+// watch returns how many probes there were over a span, and for how much of it the backend was unfit for baseline.
+func (c *checked) watch(span time.Duration) (probes int64, unready time.Duration) {
+	const step = 100 * time.Millisecond
+	before := c.probes.Load()
+	for range span / step {
+		if time.Sleep(step); !c.serving() {
+			unready += step
+		}
+	}
+	return c.probes.Load() - before, unready
+}
+
+func TestADearHealthCheckTakesLittleOfABackendsTime(t *testing.T) {
+	for takes, most := range map[time.Duration]int64{time.Millisecond: 2400, 100 * time.Millisecond: 60, time.Second: 10, 20 * time.Second: 8} {
+		check(t, takes, true, func(c *checked) {
+			time.Sleep(2 * time.Minute)
+			if probes, unready := c.watch(10 * time.Minute); probes > most || probes < most*3/4 || unready > 0 || !c.offering() {
+				t.Errorf("a check of %v was made %d times in 10 minutes, with %v unready", takes, probes, unready)
+			}
+		})
+	}
+}
+
+func TestFailingCallsDoNotMakeADearHealthCheckRunAllTheTime(t *testing.T) {
+	check(t, time.Second, true, func(c *checked) {
+		for range 6000 {
+			c.suspect()
+			time.Sleep(10 * time.Millisecond)
+		}
+		if probes := c.probes.Load(); probes > 7 {
+			t.Errorf("%d probes in a minute", probes)
+		}
+	})
+}
+
+func TestABusyBackendStaysFitForBaselineAndGetsNoExtraWork(t *testing.T) {
+	for _, calls := range []time.Duration{time.Second, 10 * time.Second} {
+		check(t, 0, true, func(c *checked) {
+			time.Sleep(time.Second)
+			stop := c.call(8, calls, nil)
+			c.takes.Store(int64(time.Hour)) // It waits in the queue.
+			if probes, unready := c.watch(5 * time.Minute); unready > 0 || c.offering() || probes > 10 {
+				t.Errorf("with calls of %v: %v unready, %d probes, and offered: %t", calls, unready, probes, c.offering())
+			}
+			stop()
+			c.takes.Store(0)
+			if time.Sleep(time.Minute); !c.offering() {
+				t.Error("it gets no extra work afterwards")
+			}
+		})
+	}
+}
+
+func TestAFrozenBackendIsSoonUnfitForBaseline(t *testing.T) {
+	for _, callers := range []int{0, 1, 4} {
+		check(t, 0, false, func(c *checked) {
+			var frozen atomic.Bool
+			c.call(callers, 50*time.Millisecond, &frozen)
+			time.Sleep(5 * time.Second)
+			frozen.Store(true)
+			c.takes.Store(int64(time.Hour))
+			if _, unready := c.watch(time.Minute); unready < time.Minute-5*time.Second {
+				t.Errorf("with %d callers, it was unready for only %v", callers, unready)
+			}
+		})
+	}
+}
+
+func TestABackendThatMayRefuseIsNotProbedWhileBaselineFillsIt(t *testing.T) {
+	check(t, 0, false, func(c *checked) {
+		time.Sleep(1100 * time.Millisecond)
+		c.call(1, 20*time.Millisecond, nil)
+		stop := c.call(3, 20*time.Millisecond, nil)
+		c.refuses.Store(true)
+		if probes, unready := c.watch(time.Minute); probes > 0 || unready > 0 {
+			t.Errorf("%d probes, and %v unready", probes, unready)
+		}
+		stop()
+		if time.Sleep(time.Second); c.serving() {
+			t.Error("its failing check is not seen in a lull")
+		}
+	})
+}
+
+func TestAFullBackendThatRefusesItsProbeIsNotTakenForSick(t *testing.T) {
+	check(t, 0, false, func(c *checked) {
+		c.proxy.baseline.slowest.note(time.Millisecond)
+		time.Sleep(1100 * time.Millisecond)
+		c.call(4, 20*time.Second, nil)
+		c.refuses.Store(true)
+		if _, unready := c.watch(time.Minute); unready > 0 {
+			t.Errorf("%v unready", unready)
+		}
+	})
+}
+
+func TestABackendThatSaysItIsSickIsUnfitThoughItAnswers(t *testing.T) {
+	check(t, 0, true, func(c *checked) {
+		c.call(8, 20*time.Millisecond, nil)
+		time.Sleep(time.Second)
+		c.refuses.Store(true)
+		time.Sleep(time.Second)
+		c.takes.Store(int64(time.Hour))
+		if _, unready := c.watch(time.Minute); unready < time.Minute {
+			t.Errorf("it was unready for only %v", unready)
+		}
+	})
+}
