@@ -22,6 +22,19 @@ It also gave an exit just one try of 0.1 s. A tester, which is a model, showed t
 
 A process has one locked file. It is written anew when most of it has been answered, and deleted when all has. Taking other processes' files into one's own was rejected: each recycled worker would copy the whole backlog.
 
+## Where it lies
+
+Up to 0.5 the default was in the temporary folder, which a reboot, or systemd's `PrivateTmp` at a restart, empties.
+
+| Option | Outcome |
+|---|---|
+| Require `EBB_SPOOL` | Not built. Every program for 0.5 would stop recording. |
+| `/var/tmp` alone | Not built. `PrivateTmp` empties that too. |
+| The user's state folder alone | Not built. Users such as `nobody` have no home, and would have no spool at all. |
+| **The state folder, else `/var/tmp`, else the temporary folder** | Chosen. All three are read, so nothing is stranded when the choice changes. |
+
+The temporary folder is read even with `EBB_SPOOL` set, since an upgrade is when people set it. No default outlasts a container, so the agent's example has a volume.
+
 ## Cost
 
 `bench/agent/record.py`, twice each, on four cores that ran other tests too. Times are in µs for one `record`.

@@ -135,7 +135,7 @@ func TestKubernetesAcceptsTheManifests(t *testing.T) {
 	for _, example := range must(filepath.Glob(manifests + "/*-example.yaml")) {
 		k.do("apply", "--validate=strict", "-f", example)
 	}
-	if said := k.do("get", "statefulsets,poddisruptionbudgets,jobs,deployments,cronjobs", "-o", "name"); len(strings.Fields(said)) != 10 {
+	if said := k.do("get", "statefulsets,poddisruptionbudgets,jobs,deployments,cronjobs", "-o", "name"); len(strings.Fields(said)) != 11 {
 		t.Errorf("the server holds:\n%s", said)
 	}
 }

@@ -1,4 +1,4 @@
-# Open: a process with two clients sends a later left-over value before the first
+# A process with two clients sent a later left-over value before the first
 
 **Found by:** A tester, which is a model, trying [the fix for two processes](bug-two-senders-send-later-value.md).
 
@@ -6,6 +6,8 @@
 
 **Cause:** Each client learns first values by itself, but a process opens a file only once. While one client has the first file open, the other passes over it, and sends the second.
 
-**Tried:** No fix, for lack of time. Opening the file twice was rejected by reading: off Linux, closing either descriptor ends the lock. The clients of a process must share what they have learned.
+**Fix:** On Linux, Python's locks belong to a descriptor, so each client now opens the file for itself. On macOS the bug remains. Java's locks belong to the process, so its clients share what they have learned, unless they are in different class loaders. In both, a value that waits in any client of the process also beats a later one, which it did not before.
 
-**Test:** `test_the_first_value_is_read_from_a_file_that_another_client_of_the_process_is_sending` is expected to fail. Java has none.
+**Not done:** Two running processes are still ordered by arrival. Each would have to parse all of its siblings' outcomes, and that would still not order two hosts.
+
+**Tests:** `test_the_first_value_is_read_from_a_file_that_another_client_of_the_process_is_sending`, `test_a_later_value_does_not_overtake_one_that_waits_in_the_process`, and their like in `OutcomesTest`.

@@ -2,7 +2,9 @@
 
 import socket
 import struct
+import tempfile
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
@@ -59,8 +61,17 @@ class Agent:
         self.send(_wire.RESULT, request, int(patience * 1e9), "", reason, "heavy", error, "last token", *explained)
 
 
+@pytest.fixture
+def temporary(monkeypatch):
+    """Is a temporary folder with no outcomes of the machine's own."""
+    with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as folder:
+        monkeypatch.setenv("TMPDIR", folder)
+        monkeypatch.setattr(tempfile, "tempdir", folder)
+        yield Path(folder)
+
+
 @pytest.fixture(autouse=True)
-def spool(tmp_path, monkeypatch):
+def spool(tmp_path, monkeypatch, temporary):
     monkeypatch.setenv("EBB_SPOOL", str(tmp_path))
     return tmp_path
 

@@ -248,7 +248,7 @@ def test_the_first_value_is_read_from_any_file_that_has_no_writer(spool, other, 
     assert sent == [want] * (2 if other == "reads" else 1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/bug-two-clients-send-later-value.md")
+@pytest.mark.skipif(sys.platform != "linux", reason="Only on Linux can a process open a locked file twice.")
 def test_the_first_value_is_read_from_a_file_that_another_client_of_the_process_is_sending(spool):
     leftovers, sent = _leftovers.Leftovers(_folder.Folder()), []
     leftovers.learn()
@@ -257,7 +257,28 @@ def test_the_first_value_is_read_from_a_file_that_another_client_of_the_process_
     with contextlib.closing(_folder.File(str(first))) as others:
         others.claim()
         leftovers.send(lambda batch: not sent.extend(leftovers.first_value(each).value for each in batch))
-    assert b"2" not in sent
+    assert sent == [b"1"]
+
+
+@pytest.mark.parametrize("later", ["another client", "a left file"])
+def test_a_later_value_does_not_overtake_one_that_waits_in_the_process(ledger, spool, later):
+    with Ledger(("127.0.0.1", 0), Handler) as away:
+        threading.Thread(target=away.serve_forever, args=(0.01,)).start()
+        away.foreign.add("t")
+        save(spool / "1-d.outcomes", ["at the start"])
+        second = Outcomes(ledger.url)
+        await_empty(spool)
+        (first := Outcomes(away.url)).record("t", 1)
+        if later == "another client":
+            second.record("t", 2)
+        else:
+            (spool / "part").write_bytes(_outcome.make("t", 2, None).line())
+            (spool / "part").rename(spool / "2-d.outcomes")
+        until(lambda: second.send_saved() or "t" in ledger.tokens)
+        away.foreign.clear()
+        assert first.close() and second.close()
+        away.shutdown()
+    assert {each["outcome"] for each in ledger.all + away.all} == {1}
 
 
 def test_background_threads_import_nothing_so_a_fork_finds_no_module_locked(ledger):
@@ -582,18 +603,56 @@ def test_the_spool_does_not_grow_with_what_the_ledger_has_answered(ledger):
     assert recorder.close() and '"0"' in saved and saved.count("\n") <= 2002
 
 
-def test_a_name_that_is_taken_in_the_temporary_folder_is_passed_over(agent, ledger, spool, monkeypatch):
-    monkeypatch.delenv("EBB_SPOOL")
-    monkeypatch.setenv("TMPDIR", str(spool))
-    monkeypatch.setattr("tempfile.tempdir", None)
-    (planted := spool / "planted").mkdir()
-    (planted / "1-a.outcomes").write_text('1 {"token":"planted","outcome":1}\n')
-    (spool / f"ebb-outcomes-{os.geteuid()}").symlink_to(planted)
-    record_and_end("http://" + agent.address, "pass")
-    os.mkfifo(spool / f"ebb-outcomes-{os.geteuid()}.1/0-a.outcomes")
+@pytest.fixture
+def unstated(monkeypatch, tmp_path):
+    """Leaves EBB_SPOOL unset, and gives the defaults places of the test's own. It returns the one for /var/tmp."""
+    for name in "EBB_SPOOL", "XDG_STATE_HOME":
+        monkeypatch.delenv(name, raising=False)
+    monkeypatch.setenv("HOME", str(tmp_path / "home"))
+    monkeypatch.setattr(_folder, "_VAR_TMP", str(tmp_path / "var-tmp"))
+    return tmp_path / "var-tmp"
+
+
+def leave(token):
+    with contextlib.closing(_folder.Folder().new_file()) as file:
+        file.append(_outcome.make(token, 1, None).line())
+
+
+@pytest.mark.parametrize("home", ["can be written", "cannot"])
+def test_the_default_spool_outlasts_the_temporary_folder(ledger, tmp_path, temporary, unstated, home):
+    if home == "cannot":
+        (tmp_path / "home").touch()
+    leave("kept")
+    assert not any(temporary.iterdir()) and unstated.exists() == (home == "cannot")
     recorder = Outcomes(ledger.url)
     until(lambda: recorder.acknowledged)
-    assert recorder.close() and ledger.tokens == ["old"]
+    assert recorder.close() and ledger.tokens == ["kept"]
+
+
+@pytest.mark.parametrize("stated", [False, True])
+def test_what_0_5_left_in_the_temporary_folder_is_sent_first(ledger, spool, temporary, unstated, monkeypatch, stated):
+    monkeypatch.setattr(_sender, "_DISK_WITHIN", PATIENCE)
+    if stated:
+        monkeypatch.setenv("EBB_SPOOL", str(spool))
+    (old := temporary / f"ebb-outcomes-{os.geteuid()}").mkdir()
+    save(old / "1-a.outcomes", ["old", "t"])
+    recorder = Outcomes(ledger.url)
+    recorder.record("t", 2)
+    await_empty(old)
+    assert recorder.close() and {(o["token"], o["outcome"]) for o in ledger.all} == {("old", 1), ("t", 1)}
+
+
+def test_a_name_that_is_taken_in_the_temporary_folder_is_passed_over(ledger, tmp_path, temporary, unstated, caplog):
+    for unusable in tmp_path / "home", unstated:
+        unusable.touch()
+    (planted := temporary / "planted").mkdir()
+    (planted / "1-a.outcomes").write_text('1 {"token":"planted","outcome":1}\n')
+    (temporary / f"ebb-outcomes-{os.geteuid()}").symlink_to(planted)
+    leave("old")
+    os.mkfifo(temporary / f"ebb-outcomes-{os.geteuid()}.1/0-a.outcomes")
+    recorder = Outcomes(ledger.url)
+    until(lambda: recorder.acknowledged)
+    assert recorder.close() and ledger.tokens == ["old"] and "Set EBB_SPOOL" in caplog.text
 
 
 def test_certificates_are_read_again_when_they_change(tmp_path_factory):

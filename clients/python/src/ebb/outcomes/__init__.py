@@ -17,7 +17,7 @@ __all__ = ["BATCH", "MOST_WAITING", "Outcomes", "token_key"]
 
 
 class Outcomes:
-    """Keeps each outcome in a file in the folder EBB_SPOOL, until the ledger has answered for it.
+    """Keeps each outcome in a file in the spool (EBB_SPOOL), until the ledger has answered for it.
 
     Any thread may use it. After a fork, each process sends the outcomes that it has recorded itself.
     What a process leaves when it ends is sent by any other with the same folder.

@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import logging
 import os
 import re
 import stat
@@ -12,7 +13,7 @@ import time
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from ._guest import ForkGuard, PerProcess
+from ._guest import ForkGuard, PerProcess, log
 
 
 class _Range(NamedTuple):
@@ -54,17 +55,19 @@ else:
 
 # The second and third kinds are those of 0.4, from Python and from Java.
 _SPOOL_FILE = re.compile(r"\d+-[0-9a-f]+\.outcomes|[0-9a-f]{16}-\w{8}\.json|\w+_\d+-\d+\.jsonl")
-# Off Linux, closing any descriptor of a file ends the process's lock on it, so none is opened twice.
-_open: PerProcess[dict[str, "File"]] = PerProcess(dict)
+_open: PerProcess[dict[object, "File"]] = PerProcess(dict)
 _opening = ForkGuard()
+_VAR_TMP = "/var/tmp"
 
 
 class File:
-    """An open spool file. It raises BlockingIOError if this process has it open already."""
+    """An open spool file. Off Linux, it raises BlockingIOError if this process has it open already."""
 
     def __init__(self, path: str, *, new: bool = False) -> None:
         self.path, self._fd, self._opener = path, -1, os.getpid()
-        if _open.get().setdefault(os.path.basename(path), self) is not self:
+        # There, closing any descriptor of a file ends the process's lock on it.
+        self._key = object() if sys.platform == "linux" else os.path.basename(path)
+        if _open.get().setdefault(self._key, self) is not self:
             raise BlockingIOError
         try:
             if new:  # It gets its name once it is locked.
@@ -130,7 +133,7 @@ class File:
         if fd >= 0:
             with contextlib.suppress(OSError):
                 os.close(fd)
-        _open.get().pop(os.path.basename(self.path), None)
+        _open.get().pop(self._key, None)
 
 
 def _close_inherited() -> None:
@@ -144,42 +147,71 @@ if hasattr(os, "register_at_fork"):
     os.register_at_fork(after_in_child=_close_inherited)
 
 
-class Folder:
-    """EBB_SPOOL, or else one that is private to the user in the temporary folder."""
+class _Place(NamedTuple):
+    path: str
+    stated: bool = False  # by the user. Any other must be a folder of the user's own.
 
-    def __init__(self) -> None:
-        self._stated = bool(os.environ.get("EBB_SPOOL"))
-        self._path = os.path.abspath(os.environ.get("EBB_SPOOL") or f"{_temporary()}/ebb-outcomes-")
-
-    def _places(self, *, make: bool = False) -> Iterator[str]:
-        if self._stated:
-            if make:
-                os.makedirs(self._path, 0o700, exist_ok=True)
-            yield self._path
+    def folders(self, *, make: bool = False) -> Iterator[str]:
+        if make:
+            os.makedirs(self.path if self.stated else os.path.dirname(self.path), 0o700, exist_ok=True)
+        if self.stated:
+            yield self.path
             return
-        for taken in itertools.count():  # Any user can take a name there.
-            path = f"{self._path}{_user()}" + (f".{taken}" if taken else "")
+        for taken in itertools.count():  # Any user can take a name in a temporary folder.
+            path = self.path + (f".{taken}" if taken else "")
             if make:
                 with contextlib.suppress(FileExistsError):
                     os.mkdir(path, 0o700)
             if stat.S_ISDIR((found := os.lstat(path)).st_mode) and found.st_uid == _user():
                 yield path
 
+    def files(self) -> Iterator[tuple[int, str]]:
+        """Gives each with the time of its last record. Where anyone may write, it takes only this user's."""
+        with contextlib.suppress(FileNotFoundError if self.stated else OSError):
+            for folder in self.folders():
+                public = os.stat(folder).st_mode & _OPEN_TO_ALL
+                for name in filter(None, map(_SPOOL_FILE.fullmatch, os.listdir(folder))):
+                    with contextlib.suppress(FileNotFoundError):
+                        file = os.lstat(path := os.path.join(folder, name[0]))
+                        if stat.S_ISREG(file.st_mode) and (file.st_uid == _user() or not public):
+                            yield file.st_mtime_ns, path
+
+
+class Folder:
+    """EBB_SPOOL, or else the first of the user's state folder, /var/tmp and the temporary folder that can be written.
+
+    The last was the default up to 0.5, so its files are sent in any case.
+    """
+
+    def __init__(self) -> None:
+        own = f"ebb-outcomes-{_user()}"
+        self._temporary = _Place(os.path.join(_temporary(), own))
+        if stated := os.environ.get("EBB_SPOOL"):
+            self._to_write = [_Place(os.path.abspath(stated), stated=True)]
+        else:
+            state = os.environ.get("XDG_STATE_HOME") or os.path.expanduser("~/.local/state")
+            lasting = os.path.join(state, "ebb", "outcomes"), os.path.join(_VAR_TMP, own)
+            self._to_write = [*(_Place(path) for path in lasting if os.path.isabs(path)), self._temporary]
+        self._warned = False
+
     def new_file(self) -> File:
-        name = f"{time.time_ns() // 1000}-{os.urandom(8).hex()}.outcomes"
-        return File(os.path.join(next(self._places(make=True)), name), new=True)
+        def new_in(place: _Place) -> File:
+            name = f"{time.time_ns() // 1000}-{os.urandom(8).hex()}.outcomes"
+            return File(os.path.join(next(place.folders(make=True)), name), new=True)
+
+        *better, last = self._to_write
+        for place in better:
+            with contextlib.suppress(OSError):
+                return new_in(place)
+        file = new_in(last)
+        if better and not self._warned:
+            self._warned = True
+            log(logging.WARNING, "ebb: outcomes wait in %s, which a restart may empty. Set EBB_SPOOL", last.path)
+        return file
 
     def files(self) -> list[str]:
-        """Lists the files by their last records. Where anyone may write, it takes only this user's."""
-        found = []
-        with contextlib.suppress(FileNotFoundError):
-            for place in self._places():
-                public = os.stat(place).st_mode & _OPEN_TO_ALL
-                for name in filter(None, map(_SPOOL_FILE.fullmatch, os.listdir(place))):
-                    with contextlib.suppress(FileNotFoundError):
-                        file = os.lstat(path := os.path.join(place, name[0]))
-                        if stat.S_ISREG(file.st_mode) and (file.st_uid == _user() or not public):
-                            found.append((file.st_mtime_ns, path))
+        """Lists the files by their last records."""
+        found = {file for place in (*self._to_write, self._temporary) for file in place.files()}
         return [path for _, path in sorted(found)]
 
 

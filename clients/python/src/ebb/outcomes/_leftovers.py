@@ -20,7 +20,7 @@ _SLICE, _BETWEEN_SLICES = 50, 0.001  # outcomes that are read while baseline wai
 class Leftovers:
     def __init__(self, folder: Folder) -> None:
         self._folder = folder
-        self._opening = threading.Lock()  # A file can be open only once, so learning must not hide it from sending.
+        self._opening = threading.Lock()  # Off Linux a file opens only once, so learning must not hide it from sending.
         self._learned: dict[str, int] = {}  # the size of each file when it was read
         self._earliest: dict[bytes, tuple[int, bytes]] = {}  # of their values; the collector skips plain tuples
         self.known, self.look_now = threading.Event(), threading.Event()

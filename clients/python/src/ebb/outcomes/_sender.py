@@ -8,7 +8,7 @@ import weakref
 from collections import deque
 
 from ._folder import Folder
-from ._guest import let_go, log, start
+from ._guest import PerProcess, let_go, log, start
 from ._ledger import ANSWER_WITHIN, Ledger
 from ._leftovers import BATCH, Leftovers
 from ._outcome import Outcome
@@ -24,6 +24,8 @@ _BACKLOG_AT_EXIT = 10.0  # seconds for which an exit goes on sending a backlog
 _STALL = 1.0  # seconds with no outcome taken, after which that is not worth waiting for
 _LAST_POSTS, _LAST_POSTS_WITHIN = 10, 0.1  # batches, and seconds for all of them
 _DISK_WITHIN = 1.0  # seconds after which sending, closing and ending go on without the disk
+
+_senders: "PerProcess[list[weakref.ref[Sender]]]" = PerProcess(list)
 
 
 class Sender:
@@ -43,6 +45,7 @@ class Sender:
         self._hurry_until = 0.0
         self._moved = 0.0  # when an outcome last found none waiting, or the ledger took one
         self._looking, self._look_now = threading.Lock(), self._leftovers.look_now
+        _senders.get().append(weakref.ref(self, _senders.get().remove))
 
     def record(self, outcome: Outcome) -> None:
         try:
@@ -124,7 +127,7 @@ class Sender:
         if self._looking.locked() and not self._leftovers.known.wait(_DISK_WITHIN):
             return  # They could overtake earlier values.
         self._leftovers.await_catching_up(_DISK_WITHIN)
-        rest = [self._leftovers.first_value(each) for each in list(self._waiting.values())[: _LAST_POSTS * BATCH]]
+        rest = self._first_values(list(self._waiting.values())[: _LAST_POSTS * BATCH])
         give_up = time.monotonic() + _LAST_POSTS_WITHIN
         for at in range(0, len(rest), BATCH):
             self._ledger.post_and_leave(rest[at : at + BATCH], _LAST_POSTS_WITHIN)
@@ -194,10 +197,15 @@ class Sender:
                 if again and len(again) == len(batch):
                     self._changed.wait_for(lambda: len(self._new) >= BATCH, min(_RETRY, left))
 
+    def _first_values(self, batch: list[Outcome]) -> list[Outcome]:
+        """Keeps outcomes from overtaking values that were left over, or wait in any client of this process."""
+        batch = list(map(self._leftovers.first_value, batch))
+        for sender in filter(None, [each() for each in _senders.get().copy()]):
+            batch = [min(each, sender._waiting.get(each.key, each)) for each in batch]
+        return batch
+
     def _send(self, batch: list[Outcome], timeout: float = ANSWER_WITHIN, has_session: bool = True) -> list[int]:
-        answer = self._ledger.send(
-            [self._leftovers.first_value(outcome) for outcome in batch], timeout, has_session=has_session
-        )
+        answer = self._ledger.send(self._first_values(batch), timeout, has_session=has_session)
         with self._lock:
             self.acknowledged += answer.acknowledged
             self.refused += answer.refused

@@ -1,16 +1,11 @@
 package io.github.lanternfeed.ebb;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -24,11 +19,7 @@ final class Leftovers {
 
   private final SpoolFolder folder;
   private final Predicate<List<Outcome>> sendWhole;
-  /** A file can be open only once, so learning must not hide it from sending. */
-  private final Mutex opening = new Mutex();
-  /** The size of each file when it was read, and the earliest of their values. */
-  private final Map<Path, Long> learned = new HashMap<>();
-  private final Earliest earliest = new Earliest();
+  private final FirstValues firstValues;
   private final CountDownLatch known = new CountDownLatch(1);
   private final Semaphore lookNow = new Semaphore(0);
   private volatile boolean closed;
@@ -36,23 +27,24 @@ final class Leftovers {
   private volatile CountDownLatch caughtUp = new CountDownLatch(0);
   private volatile long catchingUpToMicros;
   private volatile CountDownLatch hurried = new CountDownLatch(1);
-  /** When a batch was last read, or came back. */
+  /** When a batch last came back. */
   private volatile long moved = System.nanoTime();
 
   Leftovers(SpoolFolder folder, Predicate<List<Outcome>> sendWhole) {
     this.folder = folder;
     this.sendWhole = sendWhole;
+    firstValues = folder.firstValues();
   }
 
-  /** Keeps an outcome from overtaking an earlier process's value for it. */
+  /** Keeps an outcome from overtaking an earlier value for it. */
   Outcome firstValue(Outcome outcome) {
-    return earliest.of(outcome);
+    return firstValues.of(outcome);
   }
 
   /** Waits until earlier processes' values are known, unless no batch is read for stall nanoseconds. */
   void awaitKnown(long stall) throws InterruptedException {
     for (long wait = stall; wait > 0 && !known.await(wait, TimeUnit.NANOSECONDS); ) {
-      wait = moved + stall - System.nanoTime();
+      wait = moved() + stall - System.nanoTime();
     }
     known.countDown(); // Nobody waits twice for a disk that hangs.
   }
@@ -67,7 +59,7 @@ final class Leftovers {
     catchingUpToMicros = Outcome.nowMicros();
     Background.start(() -> {
       try {
-        opening.run(() -> learnNew(files()));
+        firstValues.learn(this::files, true);
       } finally {
         done.countDown();
       }
@@ -84,15 +76,17 @@ final class Leftovers {
     try {
       long wait;
       do {
-        wait = Math.min(giveUp - System.nanoTime(), moved + stall - System.nanoTime());
+        wait = Math.min(giveUp - System.nanoTime(), moved() + stall - System.nanoTime());
       } while (wait > 0 && !closed && !tried.await(wait, TimeUnit.NANOSECONDS));
     } finally {
       hurried = new CountDownLatch(1);
     }
   }
 
+  /** Says when a batch was last read, or came back. */
   long moved() {
-    return moved;
+    long read = firstValues.readAt();
+    return read - moved > 0 ? read : moved;
   }
 
   void lookSoon() {
@@ -122,62 +116,8 @@ final class Leftovers {
 
   /** Reads every file that is there when this client begins. */
   void learn() {
-    opening.run(() -> files().forEach(path -> learn(path, false)));
+    firstValues.learn(this::files, false);
     known.countDown();
-  }
-
-  private void learn(Path path, boolean onlyIfLeftOver) {
-    try (SpoolFile file = SpoolFile.open(path)) {
-      if (file == null || onlyIfLeftOver && !file.isLeftOver() || learned.getOrDefault(path, -1L) == file.size()) {
-        return;
-      }
-      learned.put(path, file.size());
-      while (earliest.size() < Outcomes.MOST_WAITING) {
-        List<SpoolFile.Line> batch = file.nextBatch();
-        if (batch.isEmpty()) {
-          return;
-        }
-        parse(batch).forEach(earliest::note);
-        moved = System.nanoTime();
-      }
-    } catch (IOException | OutOfMemoryError ignored) {
-      // Sending it reports that.
-    }
-  }
-
-  /** Reads what others have left since. Files overlap in time, so no order of sending them would do. */
-  private void learnNew(List<Path> paths) {
-    paths.forEach(path -> learn(path, true));
-  }
-
-  private List<Path> filesToSend() {
-    List<Path> paths = files();
-    if (learned.keySet().retainAll(Set.copyOf(paths)) && earliest.size() >= Outcomes.MOST_WAITING) {
-      learned.clear(); // Or one file that stays would keep the room that the others have taken.
-    }
-    if (learned.isEmpty()) {
-      earliest.clear();
-    }
-    learnNew(paths);
-    return paths;
-  }
-
-  private SpoolFile open(Path path) throws IOException {
-    try {
-      return opening.get(() -> {
-        try {
-          return SpoolFile.open(path);
-        } catch (IOException error) {
-          throw new UncheckedIOException(error);
-        }
-      });
-    } catch (UncheckedIOException wrapped) {
-      throw wrapped.getCause();
-    }
-  }
-
-  private static List<Outcome> parse(List<SpoolFile.Line> lines) {
-    return lines.stream().map(line -> Outcome.parse(line.text().strip())).flatMap(Optional::stream).toList();
   }
 
   private List<Path> files() {
@@ -194,8 +134,8 @@ final class Leftovers {
   /** Tries each file once, and returns whether none is left. One stays until the ledger has answered for all of it. */
   boolean sendAll() throws InterruptedException {
     boolean left = false;
-    for (Path path : opening.get(this::filesToSend)) {
-      try (SpoolFile file = open(path)) {
+    for (Path path : firstValues.bringUpToDate(this::files)) {
+      try (SpoolFile file = firstValues.open(path)) {
         left |= file != null && file.claim() && !send(file);
       } catch (NoSuchFileException ignored) {
         // Another process has sent it.
@@ -220,7 +160,7 @@ final class Leftovers {
   }
 
   private boolean sendBatch(SpoolFile file, List<SpoolFile.Line> lines) {
-    List<Outcome> outcomes = parse(lines);
+    List<Outcome> outcomes = SpoolFile.outcomesIn(lines);
     if (!outcomes.isEmpty() && !sendWhole.test(outcomes)) {
       return false;
     }

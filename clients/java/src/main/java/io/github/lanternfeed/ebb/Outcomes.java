@@ -41,6 +41,7 @@ final class Outcomes {
   private final Map<String, Outcome> waiting = new ConcurrentHashMap<>();
   private final Spool spool;
   private final Leftovers leftovers;
+  private final FirstValues firstValues;
   private final Thread atExit = new Thread(this::hurryAtExit, "ebb-exit");
   private final Mutex mutex = new Mutex();
 
@@ -56,6 +57,8 @@ final class Outcomes {
 
   Outcomes(Agent agent, SpoolFolder folder) {
     this.agent = agent;
+    firstValues = folder.firstValues();
+    firstValues.follow(waiting);
     spool = new Spool(folder::newFile, waiting.values());
     leftovers = new Leftovers(folder, batch -> send(batch).isEmpty());
     Background.thread("ebb-leftovers", leftovers::keepLooking).start();
@@ -129,6 +132,7 @@ final class Outcomes {
       leftovers.close();
       spool.release();
       reportWhatIsLeft();
+      firstValues.forget(waiting);
       try {
         Runtime.getRuntime().removeShutdownHook(atExit);
       } catch (IllegalStateException ignored) {

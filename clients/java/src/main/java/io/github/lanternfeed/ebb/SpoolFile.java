@@ -14,6 +14,7 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileAttribute;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /** An open spool file. A writer locks all of its file, and a sender locks the first byte of a left-over one. */
@@ -120,6 +121,11 @@ final class SpoolFile implements Closeable {
       }
     }
     return lines;
+  }
+
+  /** Leaves out the lines that are damaged. */
+  static List<Outcome> outcomesIn(List<Line> lines) {
+    return lines.stream().map(line -> Outcome.parse(line.text().strip())).flatMap(Optional::stream).toList();
   }
 
   private String blockAt(long at) throws IOException {

@@ -1,124 +1,96 @@
 package io.github.lanternfeed.ebb;
 
 import java.io.IOException;
-import java.nio.file.DirectoryIteratorException;
-import java.nio.file.DirectoryStream;
-import java.nio.file.FileAlreadyExistsException;
-import java.nio.file.FileSystems;
-import java.nio.file.Files;
-import java.nio.file.LinkOption;
-import java.nio.file.NoSuchFileException;
+import java.lang.System.Logger.Level;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.FileTime;
-import java.nio.file.attribute.PosixFilePermission;
-import java.nio.file.attribute.PosixFilePermissions;
-import java.nio.file.attribute.UserPrincipal;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.regex.Pattern;
+import java.util.concurrent.atomic.AtomicBoolean;
 
-/** EBB_SPOOL, or else a folder that is private to the user in the temporary folder. */
+/**
+ * EBB_SPOOL, or else the first of the user's state folder, /var/tmp and the temporary folder that can be written. The
+ * last was the default up to 0.5, so its files are sent in any case.
+ */
 final class SpoolFolder {
-  /** The second kind is that of 0.4. */
-  private static final Pattern SPOOL_FILE = Pattern.compile("\\d+-[0-9a-f]+\\.outcomes|\\w+_\\d+-\\d+\\.jsonl");
-  private static final boolean POSIX = FileSystems.getDefault().supportedFileAttributeViews().contains("posix");
+  private static final SpoolFolder OF_THIS_PROCESS =
+      of(System.getenv(), Path.of("/var/tmp"), Path.of(System.getProperty("java.io.tmpdir")));
 
-  private final Path path;
-  private final boolean stated;
-  private volatile UserPrincipal self;
+  private final List<SpoolPlace> toWrite;
+  private final List<SpoolPlace> toRead;
+  private final AtomicBoolean warned = new AtomicBoolean();
+  private final FirstValues firstValues = new FirstValues();
 
   SpoolFolder(Path path, boolean stated) {
-    this.path = path.toAbsolutePath();
-    this.stated = stated;
+    toWrite = List.of(new SpoolPlace(path, stated));
+    toRead = toWrite;
   }
 
+  private SpoolFolder(List<SpoolPlace> toWrite, List<SpoolPlace> toRead) {
+    this.toWrite = toWrite;
+    this.toRead = toRead;
+  }
+
+  /** All of a process's clients get the same one, and so share what they know of its files. */
   static SpoolFolder fromEnvironment() {
-    String setting = System.getenv().getOrDefault("EBB_SPOOL", "");
+    return OF_THIS_PROCESS;
+  }
+
+  static SpoolFolder of(Map<String, String> environment, Path varTmp, Path temporary) {
     String own = "ebb-outcomes-" + System.getProperty("user.name").replaceAll("\\W", "_");
-    Path folder = setting.isBlank() ? Path.of(System.getProperty("java.io.tmpdir"), own) : Path.of(setting);
-    return new SpoolFolder(folder, !setting.isBlank());
+    SpoolPlace old = new SpoolPlace(temporary.resolve(own), false);
+    String setting = environment.getOrDefault("EBB_SPOOL", "");
+    if (!setting.isBlank()) {
+      SpoolPlace stated = new SpoolPlace(Path.of(setting), true);
+      return new SpoolFolder(List.of(stated), List.of(stated, old));
+    }
+    String home = environment.getOrDefault("HOME", System.getProperty("user.home"));
+    String state = environment.getOrDefault("XDG_STATE_HOME", "");
+    List<SpoolPlace> places = new ArrayList<>();
+    try {
+      Path inState = (state.isEmpty() ? Path.of(home, ".local", "state") : Path.of(state)).resolve("ebb/outcomes");
+      if (inState.isAbsolute()) {
+        places.add(new SpoolPlace(inState, false));
+      }
+    } catch (InvalidPathException ignored) {
+      // The locale cannot spell it.
+    }
+    places.add(new SpoolPlace(varTmp.resolve(own), false));
+    places.add(old);
+    return new SpoolFolder(places, places);
+  }
+
+  FirstValues firstValues() {
+    return firstValues;
   }
 
   SpoolFile newFile() throws IOException {
-    return SpoolFile.create(makePlace().resolve(uniqueName().concat(".outcomes")), permitting("rw-------"));
-  }
-
-  private static String uniqueName() {
-    String random = Long.toHexString(ThreadLocalRandom.current().nextLong());
-    return String.join("-", Long.toString(System.currentTimeMillis() * 1000), random);
-  }
-
-  private static FileAttribute<?>[] permitting(String mode) {
-    FileAttribute<?> permissions = PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(mode));
-    return POSIX ? new FileAttribute<?>[] {permissions} : new FileAttribute<?>[0];
-  }
-
-  /** Any user can take a name in the temporary folder, so there are further ones. */
-  private Path place(int taken) {
-    return taken == 0 ? path : path.resolveSibling(path.getFileName() + "." + taken);
-  }
-
-  private Path makePlace() throws IOException {
-    if (stated) {
-      return Files.isDirectory(path) ? path : Files.createDirectories(path, permitting("rwx------"));
-    }
-    for (int taken = 0; ; taken++) {
+    int last = toWrite.size() - 1;
+    for (SpoolPlace better : toWrite.subList(0, last)) {
       try {
-        return Files.createDirectory(place(taken), permitting("rwx------"));
-      } catch (FileAlreadyExistsException there) {
-        if (isOwnFolder(place(taken))) {
-          return place(taken);
-        }
+        return better.newFile();
+      } catch (IOException ignored) {
+        // The next may do.
       }
     }
-  }
-
-  private boolean isOwnFolder(Path folder) throws IOException {
-    return Files.isDirectory(folder, LinkOption.NOFOLLOW_LINKS) && isOwn(folder);
-  }
-
-  private boolean isOwn(Path file) throws IOException {
-    if (self == null) { // A container's user may have no name.
-      Path probe = Files.createFile(file.resolveSibling(uniqueName()));
-      self = Files.getOwner(probe);
-      Files.delete(probe);
+    SpoolFile file = toWrite.get(last).newFile();
+    if (last > 0 && !warned.getAndSet(true)) {
+      Background.LOG.log(Level.WARNING,
+          "ebb: outcomes wait in " + file.path().getParent() + ", which a restart may empty. Set EBB_SPOOL");
     }
-    return Files.getOwner(file, LinkOption.NOFOLLOW_LINKS).equals(self);
+    return file;
   }
 
-  /** Lists the files by their last records. Where anyone may write, it takes only this user's. */
+  /** Lists the files by their last records. */
   List<Path> files() throws IOException {
     Map<Path, FileTime> found = new TreeMap<>();
-    if (stated && Files.exists(path)) {
-      list(path, found);
-    }
-    for (int taken = 0; !stated && Files.exists(place(taken), LinkOption.NOFOLLOW_LINKS); taken++) {
-      if (isOwnFolder(place(taken))) {
-        list(place(taken), found);
-      }
+    for (SpoolPlace place : toRead) {
+      place.addFiles(found);
     }
     return found.keySet().stream().sorted(Comparator.comparing(found::get)).toList();
-  }
-
-  private void list(Path folder, Map<Path, FileTime> found) throws IOException {
-    boolean open = POSIX && Files.getPosixFilePermissions(folder).contains(PosixFilePermission.OTHERS_WRITE);
-    DirectoryStream.Filter<Path> named = file -> SPOOL_FILE.matcher(file.getFileName().toString()).matches();
-    try (DirectoryStream<Path> files = Files.newDirectoryStream(folder, named)) {
-      for (Path file : files) {
-        try {
-          if (Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS) && (!open || isOwn(file))) {
-            found.put(file, Files.getLastModifiedTime(file));
-          }
-        } catch (NoSuchFileException ignored) {
-          // It has been sent.
-        }
-      }
-    } catch (DirectoryIteratorException error) {
-      throw error.getCause();
-    }
   }
 }

@@ -273,7 +273,8 @@ final class ClientTest {
   /** Is expected to fail: see journal/bugs/bug-java-plan-gives-up-on-its-own-job.md. */
   void testAPlanThatGivesUpOnAQueuedJobIsNotServed() throws Exception {
     if (!isWholeThoughItLeavesAJob(new LinkedBlockingQueue<>())) {
-      throw new AssertionError("the known bug is gone: make this an ordinary test, and delete its row in docs/known-issues.md");
+      throw new AssertionError(
+          "the known bug is gone: make this an ordinary test, and delete its row in docs/known-issues.md");
     }
   }
 

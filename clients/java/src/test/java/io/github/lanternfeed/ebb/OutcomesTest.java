@@ -15,6 +15,7 @@ import java.util.AbstractList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -168,6 +169,76 @@ final class OutcomesTest {
 
   void testTheFirstValueIsReadFromAFileThatAnotherProcessIsSending() throws Exception {
     check(valuesSentBesideAProcessThat("sends"), List.of("1"));
+  }
+
+  void testTheFirstValueIsReadFromAFileThatAnotherClientOfTheProcessIsSending() throws Exception {
+    SpoolFolder shared = new SpoolFolder(folder, true);
+    List<Outcome> sent = new CopyOnWriteArrayList<>();
+    Leftovers second = new Leftovers(shared, sent::addAll);
+    second.learn();
+    leave("1-a.outcomes", one("t"));
+    List<String> values = new CopyOnWriteArrayList<>();
+    new Leftovers(shared, batch -> {
+      try {
+        Files.writeString(folder.resolve("2-a.outcomes"), "2 {\"token\":\"t\",\"outcome\":2}\n");
+        second.sendAll();
+      } catch (IOException | InterruptedException error) {
+        throw new IllegalStateException(error);
+      }
+      return values.addAll(sent.stream().map(second::firstValue).map(Outcome::value).toList());
+    }).sendAll();
+    check(values, List.of("1.0"));
+    check(SpoolFolder.fromEnvironment() == SpoolFolder.fromEnvironment(), true);
+  }
+
+  void testALaterValueDoesNotOvertakeOneThatWaitsInAnotherClientOfTheProcess() throws Exception {
+    SpoolFolder shared = new SpoolFolder(folder, true);
+    CompletableFuture<Void> back = new CompletableFuture<>();
+    HttpServer away = ClientTest.ledger(0, new LinkedBlockingQueue<>() {
+      @Override
+      public boolean offer(String body) {
+        return back.join() == null;
+      }
+    });
+    Outcomes first = new Outcomes(new Agent("127.0.0.1:" + away.getAddress().getPort()), shared);
+    try {
+      outcomes = new Outcomes(new Agent(startLedger()), shared);
+      first.add("t", "", 1);
+      outcomes.add("t", "", 2);
+      expect(one("t"));
+    } finally {
+      back.complete(null);
+      first.close();
+      away.stop(0);
+    }
+  }
+
+  private SpoolFolder defaults(Map<String, String> environment) {
+    return SpoolFolder.of(environment, folder.resolve("var-tmp"), folder.resolve("tmp"));
+  }
+
+  void testTheDefaultSpoolOutlastsTheTemporaryFolder() throws Exception {
+    Files.createFile(folder.resolve("unusable"));
+    for (var each : Map.of("home", "home/.local/state/ebb/outcomes", "unusable", "var-tmp").entrySet()) {
+      Map<String, String> environment = Map.of("HOME", folder.resolve(each.getKey()).toString());
+      try (SpoolFile file = defaults(environment).newFile()) {
+        check(file.path().startsWith(folder.resolve(each.getValue())), true);
+        check(defaults(environment).files().contains(file.path()), true);
+      }
+    }
+    check(Files.exists(folder.resolve("tmp")), false);
+  }
+
+  void testWhat05LeftInTheTemporaryFolderIsSent() throws Exception {
+    String old = "tmp/ebb-outcomes-" + System.getProperty("user.name").replaceAll("\\W", "_");
+    Files.createDirectories(folder.resolve(old));
+    String agent = startLedger();
+    for (String setting : List.of("HOME", "EBB_SPOOL")) {
+      leave(old + "/1-a.outcomes", one(setting));
+      outcomes = new Outcomes(new Agent(agent), defaults(Map.of(setting, folder.resolve("new").toString())));
+      expect(one(setting));
+      outcomes.close();
+    }
   }
 
   void testARunningWritersFileIsNeitherReadAgainNorSent() throws Exception {
@@ -388,6 +459,7 @@ final class OutcomesTest {
   private ProcessBuilder java(String... arguments) {
     String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
     ProcessBuilder service = new ProcessBuilder(java, "-cp", System.getProperty("java.class.path"));
+    service.command().add("-Djava.io.tmpdir=" + folder);
     service.command().addAll(List.of(arguments));
     service.environment().put("EBB_SPOOL", folder.toString());
     return service;
