@@ -64,8 +64,8 @@ func TestManifestsUseRealFlags(t *testing.T) {
 			}
 		}
 	}
-	if checked != 7 {
-		t.Errorf("found %d containers, want the three roles, the bootstrap, the prune, the proxy and the front", checked)
+	if checked != 8 {
+		t.Errorf("found %d containers, want the three roles, the bootstrap, the prune, the proxy, the front and the agent", checked)
 	}
 }
 
