@@ -66,7 +66,7 @@ func TestAShardsOtherHostIsTriedFirst(t *testing.T) {
 	f.features[2].SetMisreply(InstantError, 1)
 	for id := range uint64(10) {
 		var tried []string
-		r := Request{Request: ranking.Request{ID: id, Size: 1}, Shard: 1, FirstHost: func(Stage, int) int { return 0 }, OnHost: func(addr string) { tried = append(tried, addr) }}
+		r := Request{Request: ranking.Request{ID: id, Size: 1}, Shard: 1, FirstHost: func(Stage, int) int { return 0 }, OnCall: func(c Call) { tried = append(tried, c.Addr) }}
 		if must(t, f.ReadFeatures(t.Context(), r, time.Microsecond)); !slices.Equal(tried, []string{f.features[2].Addr(), f.features[3].Addr()}) {
 			t.Errorf("request %d tried %v", id, tried)
 		}

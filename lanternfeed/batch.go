@@ -45,7 +45,7 @@ func (b *batcher) serve(core int) {
 		for _, call := range batch {
 			cost += call.cost
 		}
-		t := task{faults: b.host.Faults, core: core, left: cost}
+		t := task{faults: b.host.Faults, core: core, left: cost, paused: b.host.cfg.Paused}
 		for _, call := range batch {
 			call.compute(&t)
 		}

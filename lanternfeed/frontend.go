@@ -48,8 +48,8 @@ type Request struct {
 	// FirstHost, if set, gives the host that a call of baseline tries first, by its position in
 	// FrontendConfig.Serving or among the shard's. The default is a random one, seeded by ID.
 	FirstHost func(stage Stage, shard int) int
-	// OnHost, if set, is called with each host that baseline is about to call. Calls may be concurrent.
-	OnHost func(addr string)
+	// OnCall, if set, is told of each of baseline's calls as it returns. Calls may be concurrent.
+	OnCall func(Call)
 	// OnBaseline, if set, is called when baseline's ranking is ready.
 	OnBaseline func()
 }

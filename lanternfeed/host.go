@@ -33,6 +33,9 @@ type HostConfig struct {
 	// Poll, if set, is called between slices of burning. With no gate and no spare
 	// thread, that is the host's chance to queue calls as they arrive.
 	Poll func()
+	// Paused, if set, says for how long the process's machine has been paused so far. A call that
+	// has begun gets no further while it is stopped, and goes on while it is asleep.
+	Paused func() (stopped, asleep time.Duration)
 	// Batch, if its Max is set, makes it a model server. Neither that nor a store has a Gate.
 	Batch Batch
 	// Intercept, if set, wraps every call to the baseline address, as a limiter of the service's own would.

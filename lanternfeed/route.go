@@ -59,11 +59,12 @@ func offer(ctx context.Context, r *Request, send func(pb.FeedServiceClient) erro
 		if host.down.Load() {
 			continue
 		}
-		if r.OnHost != nil {
-			r.OnHost(host.addr)
+		stub := host.stub
+		if r.OnCall != nil {
+			stub = timedHost{stub, host.addr, r.OnCall}
 		}
 		sent++
-		if err = send(host.stub); err == nil {
+		if err = send(stub); err == nil {
 			return nil
 		}
 		if err = fmt.Errorf("%s: %w", host.addr, err); ctx.Err() != nil || sent == MaxTries {

@@ -38,14 +38,14 @@ func (s service) Candidates(ctx context.Context, in *pb.CandidatesRequest) (*pb.
 		return nil, status.Errorf(codes.InvalidArgument, "from, to: want 0 <= from <= to <= %d", maxCandidates)
 	}
 	out, from := new(pb.CandidatesResponse), int(in.GetFrom())
-	return out, s.serve(ctx, in, out, Upstream, int(in.GetTo())-from, func(n int) {
+	return out, s.serve(ctx, in, out, &out.Timing, Upstream, int(in.GetTo())-from, func(n int) {
 		out.Candidates = ranking.AppendCandidates(nil, in.GetJob().GetRequest(), ranking.Span{From: from, To: from + n})
 	})
 }
 
 func (s service) Features(ctx context.Context, in *pb.FeaturesRequest) (*pb.FeaturesResponse, error) {
 	out, candidates := new(pb.FeaturesResponse), ranking.Candidates(in.GetCandidates())
-	return out, s.serve(ctx, in, out, Feature, candidates.Len(), func(n int) {
+	return out, s.serve(ctx, in, out, &out.Timing, Feature, candidates.Len(), func(n int) {
 		out.Features = ranking.AppendFeatures(nil, in.GetJob().GetUser(), candidates[:n*ranking.Width])
 	})
 }
@@ -56,7 +56,7 @@ func (s service) Score(ctx context.Context, in *pb.ScoreRequest) (*pb.ScoreRespo
 	if in.GetHeavy() {
 		stage, model = Heavy, ranking.HeavyModel
 	}
-	return out, s.serve(ctx, in, out, stage, candidates.Len(), func(n int) {
+	return out, s.serve(ctx, in, out, &out.Timing, stage, candidates.Len(), func(n int) {
 		var r ranking.Ranking
 		ranking.Features(in.GetFeatures()).Blend(in.GetEmbeddings())
 		r.Score(model, in.GetJob().GetUser(), candidates[:n*ranking.Width], in.GetFeatures())
@@ -82,8 +82,8 @@ type request interface {
 
 // serve gets a core, calls compute for the first n of the call's candidates, and
 // keeps the core until the stage's cost is spent.
-func (s service) serve(ctx context.Context, in request, out proto.Message, stage Stage, candidates int, compute func(n int)) error {
-	h, job := s.host, in.GetJob()
+func (s service) serve(ctx context.Context, in request, out proto.Message, timing **pb.Timing, stage Stage, candidates int, compute func(n int)) error {
+	h, job, seen := s.host, in.GetJob(), time.Now()
 	if job.GetPlan() >= uint32(ranking.NumPlans) {
 		return status.Errorf(codes.InvalidArgument, "job.plan: unknown plan %d", job.GetPlan())
 	}
@@ -107,6 +107,9 @@ func (s service) serve(ctx context.Context, in request, out proto.Message, stage
 		t.computed(time.Since(began), candidates, bytes)
 	}
 	return s.run(ctx, job, time.Duration(cost), answer, func(start time.Time, cpu time.Duration, finished bool) {
+		if plan == ranking.Baseline {
+			*timing = &pb.Timing{SeenUnixNs: seen.UnixNano(), QueuedNs: int64(start.Sub(seen)), RanNs: int64(time.Since(start)), CpuNs: int64(cpu)}
+		}
 		if plan == ranking.Baseline || h.cfg.OnExtra == nil {
 			return
 		}
@@ -133,7 +136,7 @@ type ranFunc = func(start time.Time, cpu time.Duration, finished bool)
 // run queues a call, computes its answer and spends its cost. If it got a core, ran is told.
 func (s service) run(ctx context.Context, job *pb.Job, cost time.Duration, compute func(*task), ran ranFunc) error {
 	h := s.host
-	task := task{faults: h.Faults, left: cost, yields: h.gate != nil, poll: h.cfg.Poll}
+	task := task{faults: h.Faults, left: cost, yields: h.gate != nil, poll: h.cfg.Poll, paused: h.cfg.Paused}
 	if s.gated {
 		// A gate does not say which core it gives.
 		task.core = int(ranking.Mix(job.GetRequest()+uint64(job.GetPart())) % uint64(cap(h.cores)))

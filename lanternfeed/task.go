@@ -27,9 +27,10 @@ const (
 type task struct {
 	faults *Faults
 	core   int
-	yields bool          // the host has a gate
-	poll   func()        // may be nil
-	left   time.Duration // at speed 1
+	yields bool                                   // the host has a gate
+	poll   func()                                 // may be nil
+	paused func() (stopped, asleep time.Duration) // may be nil
+	left   time.Duration                          // at speed 1
 	cpu    time.Duration
 	// overrun is how long a virtual core was held past its call's end. A call that was
 	// waiting for that core is credited with it, so that late timers cost no capacity.
@@ -51,6 +52,14 @@ func (t *task) computed(took time.Duration, candidates, bytes int) {
 	t.spend(min(took, gap+time.Duration(candidates)*computePerCandidate+time.Duration(bytes>>10)*computePerKB))
 }
 
+// pauses returns the machine's pauses so far.
+func (t *task) pauses() (stopped, asleep time.Duration) {
+	if t.paused == nil {
+		return 0, 0
+	}
+	return t.paused()
+}
+
 func (t *task) yield(ctx context.Context) error {
 	if t.yields {
 		if err := gate.Yield(ctx); err != nil {
@@ -70,7 +79,10 @@ func (t *task) burn(ctx context.Context) error {
 			t.poll()
 		}
 		start := time.Now()
-		t.spend(spin(min(needs, slice), func() time.Duration { return time.Since(start) }))
+		_, before := t.pauses()
+		on := spin(min(needs, slice), func() time.Duration { return time.Since(start) })
+		_, asleep := t.pauses()
+		t.spend(max(on, min(on+asleep-before, needs)))
 	}
 	return nil
 }
@@ -95,9 +107,11 @@ func (t *task) hold(ctx context.Context) error {
 			return err
 		}
 		start := time.Now()
+		before, _ := t.pauses()
 		lasts, _ := t.beside(start, needs+lookAhead, needs)
 		sleep(ctx, lasts, gate.Preempted(ctx))
-		_, held := t.beside(start, time.Since(start), needs+maxOverrun)
+		stopped, _ := t.pauses()
+		_, held := t.beside(start, time.Since(start)-(stopped-before), needs+maxOverrun)
 		t.spend(held)
 	}
 	t.overrun = max(0, -t.needs())

@@ -57,11 +57,12 @@ type labRunCmd struct {
 	Add       bool   `help:"Add --pairs pairs to those that the folder holds. Repeat the other options."`
 	Work      string `enum:"burn,timed" default:"burn" help:"burn uses real CPU; timed holds a virtual core for as long."`
 
-	Routing     string `group:"Variants" enum:"random,least-loaded" default:"random" help:"How baseline picks a serving host: random or least-loaded."`
-	Transport   string `group:"Variants" enum:"lane,grpc" default:"lane" help:"What carries baseline's calls: lane or grpc."`
-	Null        bool   `group:"Variants" xor:"arm" help:"Run control against control, to see whether the rig is fit."`
-	Bare        bool   `group:"Variants" xor:"arm" help:"Run the control against the service with no Ebb in it."`
-	NoDetection bool   `group:"Variants" help:"Switch off the detection of dead and stalled gates."`
+	Routing         string `group:"Variants" enum:"random,least-loaded" default:"random" help:"How baseline picks a serving host: random or least-loaded."`
+	Transport       string `group:"Variants" enum:"lane,grpc" default:"lane" help:"What carries baseline's calls: lane or grpc."`
+	Null            bool   `group:"Variants" xor:"arm" help:"Run control against control, to see whether the rig is fit."`
+	Bare            bool   `group:"Variants" xor:"arm" help:"Run the control against the service with no Ebb in it."`
+	ClientProcesses bool   `group:"Variants" help:"Give each client a process of its own. They still share the clients' cores."`
+	NoDetection     bool   `group:"Variants" help:"Switch off the detection of dead and stalled gates."`
 
 	Duration    float64 `group:"Tuning (the report says that the run is not standard)" placeholder:"S" help:"Run only the scenario's first seconds."`
 	ControlFrom string  `group:"Tuning (the report says that the run is not standard)" placeholder:"DIR" help:"Take the controls from an earlier run."`
@@ -93,7 +94,8 @@ func (c *labRunCmd) options() (o rig.Options, err error) {
 		Out: c.Out, Overwrite: c.Overwrite, Add: c.Add, Pairs: c.Pairs, ExactPairs: c.NoMore, Seed: c.Seed,
 		Timed: c.Work == "timed", GRPC: c.Transport == "grpc", LeastLoaded: c.Routing == "least-loaded",
 		Interleave: c.Interleave, Null: c.Null, Bare: c.Bare, NoDetection: c.NoDetection, ControlFrom: c.ControlFrom, Profile: c.Profile,
-		Machines: rig.Machines{Addrs: c.Machines, Index: c.Index, Start: c.Start.time, Insecure: c.Insecure, Split: c.Split, WholeCells: c.WholeCells},
+		ClientProcesses: c.ClientProcesses,
+		Machines:        rig.Machines{Addrs: c.Machines, Index: c.Index, Start: c.Start.time, Insecure: c.Insecure, Split: c.Split, WholeCells: c.WholeCells},
 	}
 	if c.Pairs == 0 || c.hasZero() {
 		return o, errors.New("--pairs, --hosts, --shards and --host-cores must be at least 1")

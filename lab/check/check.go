@@ -48,6 +48,9 @@ func DirWith(more Companions, outs ...string) (*report.Report, error) {
 	}
 	r := j.reportWith(w)
 	r.Notes = append(r.Notes, notes...)
+	if err := j.traceSlow(r, j.read); err != nil {
+		return nil, err
+	}
 	return r, r.Save(outs[0])
 }
 
@@ -57,7 +60,7 @@ func readDirs(outs ...string) (j *Judge, notes []string, err error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	j = new(Judge)
+	j = &Judge{read: pairs}
 	for _, pair := range pairs {
 		if err := j.Add(pair); err != nil {
 			return nil, nil, err
@@ -75,6 +78,9 @@ func readDirs(outs ...string) (j *Judge, notes []string, err error) {
 // Judge is ready, and is not safe for concurrent use.
 type Judge struct {
 	pairs []*findings
+	// read holds the pairs that came from folders, and unheld the stretches of the last report that did not hold.
+	read   []raw.Pair
+	unheld []stretch
 }
 
 // Add reads a pair, several of its tables at once, and keeps nothing of its rows.
@@ -116,6 +122,8 @@ func (j *Judge) reportWith(w witnesses) *report.Report {
 	unsliced := testsOf(tests, everyRequest)
 	if r.Interleaved {
 		j.judgeInterleaved(r)
+	} else {
+		j.unheld = j.unheldStretches(tests)
 	}
 	j.judgeFailures(r)
 	j.compareFailures(r)

@@ -25,6 +25,8 @@ type pooled struct {
 	// judged is set if the verdict rests on it.
 	judged bool
 	parts  []part
+	// pairs has the position of each part's pair.
+	pairs []int
 	// cuts holds each part's slice, unless the test is of every request.
 	cuts  []*slice
 	gates [2]report.LatencyTest
@@ -54,7 +56,7 @@ func (j *Judge) runTests(pairs []*latencies, withVoid bool) (tests []*pooled, vo
 func (j *Judge) poolWindows(pairs []*latencies, withVoid bool) (tests []*pooled, voidShare float64) {
 	var void, all float64
 	byName := map[windowName][]*pooled{}
-	for _, l := range pairs {
+	for n, l := range pairs {
 		for i := range l.windows {
 			w := &l.windows[i]
 			if byName[w.windowName] == nil {
@@ -70,6 +72,7 @@ func (j *Judge) poolWindows(pairs []*latencies, withVoid bool) (tests []*pooled,
 				// The whole run keeps its void stretches, so nothing hides in them.
 				if withVoid || !w.void || w.kind == wholeRun {
 					t.join(l, i)
+					t.pairs = append(t.pairs, n)
 				}
 			}
 		}

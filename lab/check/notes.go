@@ -2,6 +2,7 @@ package check
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -15,6 +16,9 @@ const leastPaid = 0.97
 
 // muchStolen from one core is enough to put its queue over the latency limit. It changes no verdict.
 const muchStolen = 50 * time.Millisecond
+
+// pausesOff is how far the pauses that a real run made may be from those planned, before the report says so.
+const pausesOff = 0.1
 
 // reportNotes gives every pair's notes, and what would otherwise flatter the result unseen.
 func (j *Judge) reportNotes(r *report.Report) {
@@ -30,6 +34,9 @@ func (j *Judge) reportNotes(r *report.Report) {
 			note(text)
 		}
 		for _, run := range []raw.Run{p.control, p.run} {
+			if made := run.Pauses.Made.Seconds() / run.Pauses.Planned.Seconds(); math.Abs(made-1) > pausesOff {
+				note(fmt.Sprintf("In pair %d, the %s run's pauses took %.0f%% of their planned time: the lab was too busy to keep them.", run.Pair, run.Arm, 100*made))
+			}
 			if s := run.Stolen; s.Worst >= muchStolen {
 				note(fmt.Sprintf("In pair %d, the %s run's machine lost %.1f s of CPU to its hypervisor: at worst %d ms from %s in the second from %.0f s.",
 					run.Pair, run.Arm, s.Total.Seconds(), s.Worst.Milliseconds(), s.Node, s.At.Seconds()))

@@ -82,6 +82,7 @@ func (p *pair) readReplies(rows raw.Rows[raw.Request], arm raw.Arm) (*replies, e
 	s := p.fleet.Scenario
 	timeout, warm := s.Service.TimeoutMs.Duration(), s.WarmupS.Duration()
 	rs := &replies{rows: make([]reply, len(p.arrivals)), hosts: map[int]raw.Hosts{}, untried: map[string][]int{}, reasonNames: []string{"failure", "unexplained"}}
+	paused := len(p.timeline.Only(scenario.Steal)) > 0
 	keepHosts := p.realFleet() && len(p.groupsInUse()) > 0
 	counts := [scenario.NumPlans]map[string]*int{{}, {}, {}, {}}
 	var foreign sample
@@ -91,7 +92,7 @@ func (p *pair) readReplies(rows raw.Rows[raw.Request], arm raw.Arm) (*replies, e
 			foreign.note("request %d at %v, which took %v", row.ID, row.Scheduled, row.Latency)
 			return
 		}
-		r := reply{seen: true, answered: row.Latency <= timeout, took: never, plan: row.Plan, sentLate: row.SendLag > lagLimit, pickedLate: row.PickupLag > lagLimit}
+		r := reply{seen: true, answered: row.Latency <= timeout, took: never, plan: row.Plan, sentLate: row.SendLag > lagLimit, pickedLate: row.PickupLag > lagLimit && !(row.Paused && paused)}
 		r.diverted = int32(row.Diverted)
 		if keepHosts && row.Hosts != "" {
 			rs.hosts[i] = raw.Hosts(strings.Clone(row.Hosts.String()))

@@ -39,9 +39,9 @@ type clients struct {
 	// started is closed once the run's start is known.
 	started chan struct{}
 	// doomed is set if an event kills this process.
-	doomed bool
-	// hostsByAddr is nil unless rows must list the hosts that baseline used.
+	doomed      bool
 	hostsByAddr map[string]int
+	slowest     raw.Slowest
 }
 
 // runClients returns once the last request is answered and its outcome recorded.
@@ -50,11 +50,9 @@ func (n *node) runClients(strategies Strategies) error {
 	defer giveUp()
 	p := &clients{node: n, byID: map[int]*client{}, outcomes: newOutcomes(recording, n), giveUp: giveUp, started: make(chan struct{})}
 	p.doomed = n.fleet.Timeline(nil).Kill(n.Clients[0], 0) != nil
-	if len(n.fleet.Scenario.FleetFields) > 0 {
-		p.hostsByAddr = map[string]int{}
-		for host, addrs := range n.Hosts {
-			p.hostsByAddr[addrs.Baseline] = host
-		}
+	p.hostsByAddr = map[string]int{}
+	for host, addrs := range n.Hosts {
+		p.hostsByAddr[addrs.Baseline] = host
 	}
 	for _, id := range n.Clients {
 		c, err := n.newClient(id, strategies)
@@ -162,6 +160,7 @@ func (p *clients) serve(order load.Order) {
 	r := tr.Request(order.ID, order.Scheduled)
 	row := raw.NewRequest(p.fleet.Scenario, &r)
 	row.SendLag, row.PickupLag = order.Sent-order.Scheduled, began-order.Sent
+	row.Paused = order.Sent < time.Duration(p.counters.CaughtUp.Load())
 
 	request := lanternfeed.Request{
 		Request: ranking.Request{ID: r.ID, User: r.User, Size: r.Size, CandidateBytes: p.fleet.Scenario.Service.CandidateBytes},
@@ -184,14 +183,8 @@ func (p *clients) serve(order load.Order) {
 		p.serveOther(c, &r, request, &row)
 		return
 	}
-	if p.hostsByAddr != nil {
-		var listing sync.Mutex
-		request.OnHost = func(addr string) {
-			listing.Lock()
-			defer listing.Unlock()
-			row.Hosts = row.Hosts.With(p.hostsByAddr[addr])
-		}
-	}
+	calls := &callLog{hosts: p.hostsByAddr}
+	request.OnCall = calls.add
 	w := &witness{barred: p.InterleavedAs != "" && !raw.Treats(p.InterleavedAs, true, r.At), cutoff: r.Deadline}
 	if p.doomed {
 		request.OnBaseline = func() { p.report(Report{Held: &raw.Held{ID: r.ID, BaselineDone: time.Since(start), Cutoff: w.cutoff}}) }
@@ -209,7 +202,14 @@ func (p *clients) serve(order load.Order) {
 	if row.Parts = reply.Parts; reply.Parts > 0 {
 		row.LastPart = reply.LastPart.Sub(start)
 	}
-	p.report(Report{Request: &row})
+	report := Report{Request: &row}
+	if len(p.fleet.Scenario.FleetFields) > 0 {
+		row.Hosts = calls.used()
+	}
+	if p.slowest.Takes(row.Latency) {
+		report.Calls = calls.rows(r.ID, start)
+	}
+	p.report(report)
 	if err == nil && reply.Token != "" && c.sdk != nil {
 		p.outcomes.expect(c.sdk, r.ID, reply.Token, tr.Outcome(&r, served))
 	}

@@ -31,7 +31,7 @@ var misreplies = map[scenario.How]lanternfeed.Misreply{
 func (n *node) gateConfig() *gate.Config {
 	self, addrs := &n.fleet.Hosts[n.Host], n.Hosts[n.Host]
 	cfg := &gate.Config{
-		Pool: ebbPools[self.Pool], Listen: n.listenOn(addrs.Gate), Advertise: addrs.Gate, Relays: n.Relays,
+		Pool: ebbPools[self.Pool], Listen: n.ListenOn(addrs.Gate), Advertise: addrs.Gate, Relays: n.Relays,
 		Transport: n.transport(addrs.Baseline, n.Zone), Standby: true, Cell: CellName(n.fleet, self.Cell), Zone: n.fleet.Zones[n.Zone].Name,
 	}
 	if self.Pool == scenario.Feature {
@@ -43,9 +43,9 @@ func (n *node) gateConfig() *gate.Config {
 func (n *node) hostConfig() lanternfeed.HostConfig {
 	addr, pool := n.Hosts[n.Host].Baseline, n.fleet.Hosts[n.Host].Pool
 	cfg := lanternfeed.HostConfig{
-		Listen: n.listenOn(addr), Wire: lanternfeed.Wire{Transport: n.transport(addr, n.Zone), GRPC: n.GRPC},
+		Listen: n.ListenOn(addr), Wire: lanternfeed.Wire{Transport: n.transport(addr, n.Zone), GRPC: n.GRPC},
 		Cores: n.Shape.HostCores, Costs: feed.Costs(n.fleet.Scenario), Timed: n.Timed, Seed: n.Seed + uint64(n.Host)<<32,
-		Store: pool == scenario.Feature && n.backends.FeatureHosts != lanternfeed.Gated, OnExtra: n.reportWork,
+		Store: pool == scenario.Feature && n.backends.FeatureHosts != lanternfeed.Gated, OnExtra: n.reportWork, Paused: n.paused,
 	}
 	if cfg.Store {
 		cfg.Poll = func() { netpoll.Poll(mono.Now(), storePoll) }
@@ -115,6 +115,7 @@ func applyToHost(host *lanternfeed.Host, was, now *Condition) {
 }
 
 func (n *node) reportWork(w lanternfeed.ExtraWork) {
+	n.counters.ExtraCPU.Add(int64(w.CPU))
 	r := Report{Work: &raw.Work{
 		Request: w.Request, Host: n.Host, Plan: scenario.Plan(w.Plan), Stage: scenario.Stage(w.Stage),
 		Start: n.now() - time.Since(w.Start), CPU: w.CPU, Candidates: w.Candidates, Part: w.Part, Aborted: !w.Finished,

@@ -60,6 +60,7 @@ type node struct {
 	clock    fault.Clock
 	backends lanternfeed.Backends
 	callers  fault.Zones
+	counters *Counters
 
 	input     *gob.Decoder
 	condition atomic.Pointer[Condition]
@@ -88,6 +89,9 @@ func run(rival Rival) error {
 	}
 	n.backends = feed.Backends(s)
 	n.network = fault.NewNetwork(n.Seed+uint64(os.Getpid()), n.PossibleRules)
+	if err := n.followPauses(); err != nil {
+		return err
+	}
 	n.readCondition()
 	reserveFiles()
 	if n.HasNeighbor && !n.Timed {
@@ -168,11 +172,11 @@ func (n *node) transport(self string, zone int) transport.Config {
 	return distance.Apply(transport.Config{Insecure: n.Insecure, Wrap: n.network.Wrap(self)})
 }
 
-// listenOn is what to listen on in order to be reached at addr. A machine's name
+// ListenOn is what to listen on in order to be reached at addr. A machine's name
 // may mean loopback to itself, so between machines that is every interface.
-func (n *node) listenOn(addr string) string {
+func (s *Setup) ListenOn(addr string) string {
 	host, port, _ := net.SplitHostPort(addr)
-	if !n.Insecure || net.ParseIP(host).IsLoopback() {
+	if !s.Insecure || net.ParseIP(host).IsLoopback() {
 		return addr
 	}
 	return net.JoinHostPort("", port)

@@ -49,6 +49,8 @@ type Setup struct {
 
 	// Timed, GRPC and LeastLoaded are as in package lanternfeed.
 	Timed, GRPC, LeastLoaded bool
+	// ClientProcesses gives each client a process of its own.
+	ClientProcesses bool
 	// Bare leaves Ebb out: no gates, no SDK and no servers.
 	Bare bool
 	// Off keeps Ebb in, with the SDK's off switch on.
@@ -114,6 +116,8 @@ type Spec struct {
 	Spin    bool
 	// Dir is a server's data folder.
 	Dir string
+	// CountersAt is where its Counters are, in a run with pauses.
+	CountersAt string
 }
 
 // Target is a process of clients.
@@ -154,13 +158,14 @@ type Condition struct {
 	Copies    []string
 }
 
-// Report is one message from a node. It has one field set, or Work and its Payload.
+// Report is one message from a node. It has one field set, or Work and its Payload, or Request and its Calls.
 type Report struct {
 	// Ready says that the node can take work.
 	Ready bool
 	// Sample has only what cannot be seen from outside: the heap and goroutines.
 	Sample     *raw.NodeSample
 	Request    *raw.Request
+	Calls      []raw.Call
 	Work       *raw.Work
 	Record     *raw.Record
 	GateChange *raw.GateChange

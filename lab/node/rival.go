@@ -42,7 +42,7 @@ func (n *node) replicasNear(cells ...int) []string {
 func (n *node) runGateway(rival Rival) error {
 	if rival.Gateway != nil {
 		wire := lanternfeed.Wire{Transport: n.transport(n.Addr, n.Zone), GRPC: n.GRPC}
-		listener, err := wire.Transport.Listen(n.listenOn(n.Addr))
+		listener, err := wire.Transport.Listen(n.ListenOn(n.Addr))
 		if err != nil {
 			return err
 		}

@@ -15,7 +15,7 @@ import (
 func (n *node) runServer() (err error) {
 	cfg := server.Config{
 		Controller: n.Role == Controller, Ledger: n.Role == Ledger, Relay: n.Role == Relay,
-		Listen: n.listenOn(n.Addr), RelayListen: n.listenOn(n.Addr), Advertise: n.Addr,
+		Listen: n.ListenOn(n.Addr), RelayListen: n.ListenOn(n.Addr), Advertise: n.Addr,
 		Controllers: n.Controllers, Ledgers: n.Ledgers, Transport: n.transport(n.Addr, n.Zone), Zone: n.fleet.Zones[n.Zone].Name,
 		DataDir: n.Dir, InitialConfig: n.Config, NoDetection: n.NoDetection, WallClock: n.clock.Now,
 	}

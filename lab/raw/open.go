@@ -27,6 +27,7 @@ type Recording struct {
 	Others      Rows[Other]
 	Payloads    Rows[Payload]
 	Guards      Rows[Guard]
+	Calls       Rows[Call]
 }
 
 // Save writes r as a sealed run under a lab's output folder.
@@ -37,7 +38,7 @@ func (r *Recording) Save(out string) error {
 		Save(GateChanges, dir, r.GateChanges), Save(Records, dir, r.Records), Save(ReadBacks, dir, r.ReadBacks),
 		Save(Resources, dir, r.Resources), Save(NodeSamples, dir, r.NodeSamples),
 		Save(Traffics, dir, r.Traffics), Save(RoundTrips, dir, r.RoundTrips), Save(Helds, dir, r.Helds),
-		Save(Others, dir, r.Others), Save(Payloads, dir, r.Payloads), Save(Guards, dir, r.Guards))
+		Save(Others, dir, r.Others), Save(Payloads, dir, r.Payloads), Save(Guards, dir, r.Guards), Save(Calls, dir, r.Calls))
 	if err != nil {
 		return err
 	}
@@ -110,6 +111,7 @@ func openRun(dirs []string) (merged *Recording, err error) {
 				GateChanges: Read(GateChanges, dirs...), Records: Read(Records, dirs...), ReadBacks: Read(ReadBacks, dirs...),
 				Resources: Read(Resources, dirs...), NodeSamples: Read(NodeSamples, dirs...), Traffics: Read(Traffics, dirs...), RoundTrips: Read(RoundTrips, dirs...),
 				Helds: Read(Helds, dirs...), Others: Read(Others, dirs...), Payloads: Read(Payloads, dirs...), Guards: Read(Guards, dirs...),
+				Calls: Read(Calls, dirs...),
 			}
 		}
 		if !run.SameSetup(merged.Run) || run.Seed != merged.Run.Seed || machines[run.Machine] {
@@ -117,6 +119,9 @@ func openRun(dirs []string) (merged *Recording, err error) {
 		}
 		if machines[run.Machine] = true; run.Build != merged.Run.Build {
 			merged.Run.Build = ""
+		}
+		if len(machines) > 1 {
+			merged.Run.Pauses = Pauses{merged.Run.Pauses.Planned + run.Pauses.Planned, merged.Run.Pauses.Made + run.Pauses.Made}
 		}
 		if len(run.Triggered) > len(merged.Run.Triggered) {
 			merged.Run.Triggered = run.Triggered

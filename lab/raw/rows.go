@@ -43,6 +43,8 @@ type Request struct {
 	// SendLag is how long after Scheduled the load generator sent the request, and
 	// PickupLag how much longer the client took to begin it.
 	SendLag, PickupLag time.Duration
+	// Paused is set if PickupLag may be due to a pause that the scenario gave the client.
+	Paused bool
 	// Diverted is the number of the client that served it, less Client. It is 0 unless that one was away.
 	Diverted int
 	// Zone is that of the client that served it, and empty in a scenario without zones.
@@ -77,6 +79,7 @@ var Requests = &Table[Request]{name: "requests", columns: []column[Request]{
 	optional(integer("diverted", func(r *Request) *int { return &r.Diverted })),
 	optional(text("zone", func(r *Request) *string { return &r.Zone })),
 	optional(named("hosts", parseHosts, func(r *Request) *Hosts { return &r.Hosts })),
+	optional(flag("paused", func(r *Request) *bool { return &r.Paused })),
 }}
 
 // Work is one piece of extra work as the worker saw it, finished or not.

@@ -102,6 +102,7 @@ type Run struct {
 	// Notes are shown in the report: the routing, the strategy, the hardware.
 	Notes  []string `json:"notes,omitempty"`
 	Stolen Stolen   `json:"stolen,omitzero"`
+	Pauses Pauses   `json:"pauses,omitzero"`
 	// Scenario is Scenario.Source.
 	Scenario string `json:"scenario"`
 }
@@ -113,6 +114,12 @@ type Stolen struct {
 	Worst time.Duration `json:"worst_ns"`
 	Node  string        `json:"node"`
 	At    time.Duration `json:"at_ns"`
+}
+
+// Pauses is the time for which a real run's steal events were to pause their machines, and for which they did.
+type Pauses struct {
+	Planned time.Duration `json:"planned_ns"`
+	Made    time.Duration `json:"made_ns"`
 }
 
 // Dir is the folder of one run under a lab's output folder.
@@ -131,7 +138,7 @@ func Seal(dir string, run Run) error {
 	for _, table := range []layout{
 		layoutOf(Requests), layoutOf(Works), layoutOf(Firings), layoutOf(GateChanges), layoutOf(Records),
 		layoutOf(ReadBacks), layoutOf(Resources), layoutOf(NodeSamples), layoutOf(Traffics), layoutOf(RoundTrips),
-		layoutOf(Helds), layoutOf(Others), layoutOf(Payloads), layoutOf(Guards),
+		layoutOf(Helds), layoutOf(Others), layoutOf(Payloads), layoutOf(Guards), layoutOf(Calls),
 	} {
 		group.Go(func() error { return table.seal(dir) })
 	}

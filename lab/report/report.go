@@ -155,6 +155,8 @@ type Report struct {
 	Misses []string `json:"misses,omitempty"`
 	Notes  []string `json:"notes,omitempty"`
 
+	// SlowRequests appear only in SlowFile.
+	SlowRequests []SlowRequest `json:"-"`
 	// Timelines appear only in the web page.
 	Timelines Timelines `json:"-"`
 }
@@ -233,6 +235,8 @@ type LatencyDetails struct {
 	Tests     int           `json:"tests"`
 	Unbounded int           `json:"unbounded"`
 	Worst     []LatencyTest `json:"worst"`
+	// Slow says where the time went in the windows that did not hold.
+	Slow []SlowStretch `json:"slow,omitempty"`
 	// Interleaved has the three gates of an interleaved run, in place of Worst.
 	Interleaved []InterleavedGate `json:"interleaved,omitempty"`
 }
@@ -345,7 +349,7 @@ func (r *Report) ExitCode() int {
 	}
 }
 
-// Save writes report.json and report.html in dir.
+// Save writes report.json, report.html and SlowFile in dir.
 func (r *Report) Save(dir string) error {
 	text, err := json.MarshalIndent(r, "", "  ")
 	var page bytes.Buffer
@@ -353,6 +357,7 @@ func (r *Report) Save(dir string) error {
 		return err
 	}
 	return errors.Join(
+		r.saveSlow(filepath.Join(dir, SlowFile)),
 		os.WriteFile(filepath.Join(dir, "report.json"), append(text, '\n'), 0o644),
 		os.WriteFile(filepath.Join(dir, "report.html"), page.Bytes(), 0o644))
 }

@@ -27,6 +27,9 @@ func (r *Report) WriteText(w io.Writer) error {
 	for _, g := range l.Interleaved {
 		row("interleaved", g.String()+": "+words(g.Status))
 	}
+	for _, s := range l.SlowestStretches() {
+		row("slow", s.String())
+	}
 	if f := r.Failures.Interleaved; f != nil {
 		row("failures", f.String())
 	}

@@ -55,6 +55,7 @@ func (p *plan) addressMachines() error {
 			}
 			machines[i] = ports{host, int(first)}
 		}
+		p.firstPorts = append(p.firstPorts, net.JoinHostPort(machines[i].host, strconv.Itoa(machines[i].next)))
 		if ip := net.ParseIP(machines[i].host); !p.Machines.Insecure && !ip.IsLoopback() && machines[i].host != "localhost" {
 			return fmt.Errorf("machines: %q is not on loopback, and the lab has no TLS; on a network that you trust, allow that with insecure", addr)
 		}

@@ -38,6 +38,9 @@ type cluster struct {
 	director   *director
 	// servers is nil in a run with no Ebb in it.
 	servers *servers
+	// pausables is nil in a run with no pauses, and hypervisors unless some need word from other machines.
+	pausables   map[*seat]*pausable
+	hypervisors *hypervisors
 	// fail ends the run's context with a cause.
 	fail    context.CancelCauseFunc
 	readers sync.WaitGroup
@@ -61,7 +64,7 @@ func (p *plan) run(ctx context.Context) error {
 		return err
 	}
 	run := p.describe()
-	run.Stolen = stolen
+	run.Stolen, run.Pauses = stolen, raw.Pauses{Planned: time.Duration(p.plannedPauses.Load()), Made: time.Duration(p.madePauses.Load())}
 	if p.many() {
 		run.Origin = p.schedule.start
 	}
@@ -122,6 +125,12 @@ func (c *cluster) start(ctx context.Context) (err error) {
 		if s.Role == node.Controller || s.Role == node.Ledger {
 			s.Dir = filepath.Join(c.disks(), s.Name)
 		}
+	}
+	if c.hypervisors, err = c.linkHypervisors(); err == nil {
+		err = c.makePausables()
+	}
+	if err != nil {
+		return err
 	}
 	c.director.refresh()
 	// Servers take longest, and are listed last.
@@ -231,6 +240,10 @@ func (c *cluster) stop() {
 	all.Wait()
 	c.readers.Wait()
 	c.supervisor.Close()
+	c.hypervisors.close()
+	for _, p := range c.pausables {
+		p.release()
+	}
 	if c.servers != nil {
 		c.servers.close()
 	}

@@ -35,6 +35,8 @@ func (d *director) perform(ctx context.Context, o *scenario.Occurrence) {
 	defer acts.Wait()
 	switch o.Kind {
 	case scenario.Hot, scenario.Other, scenario.Neighbor, scenario.Budget: // The trace and followBudget see to these.
+	case scenario.Steal:
+		acts.Go(func() { d.steal(ctx, o, targets) })
 	case scenario.Cost, scenario.Slow:
 		d.refresh()
 		defer d.refresh()

@@ -126,7 +126,7 @@ func layOut(f *scenario.Fleet, setup *node.Setup, m *Machines) []*seat {
 		}
 		seats = append(seats, s)
 	}
-	seats = slices.Concat(seats, seatsBeside(f, setup, seats), clientSeats(f, slots, clients, m.WholeCells))
+	seats = slices.Concat(seats, seatsBeside(f, setup, seats), clientSeats(f, slots, clients, m.WholeCells, setup.ClientProcesses))
 	addServers := func(role node.Role, count int) {
 		for i := range count {
 			zone := f.ServerZone(i)
@@ -187,10 +187,10 @@ func lineUp(tiers ...*tier) {
 }
 
 // clientSeats deals the clients to processes, and gives each machine that has any
-// a generator. Clients share a process only if they are of one service, and the same
-// events freeze it, kill it and step its clock.
-func clientSeats(f *scenario.Fleet, slots int, t *tier, wholeCells bool) []*seat {
-	whole := possibleEvents(f).Only(scenario.Stall, scenario.Crash, scenario.Clock)
+// a generator. Unless each is to be alone, clients share a process if they are of one service, and the
+// same events freeze it, pause it, kill it and step its clock.
+func clientSeats(f *scenario.Fleet, slots int, t *tier, wholeCells, alone bool) []*seat {
+	whole := possibleEvents(f).Only(scenario.Stall, scenario.Crash, scenario.Clock, scenario.Steal)
 	bySlot, dealt := make([][]int, slots), make([]int, len(f.Cells))
 	for c := range f.AllClients() {
 		slot, cell := c%slots, f.ClientCell(c)
@@ -213,11 +213,16 @@ func clientSeats(f *scenario.Fleet, slots int, t *tier, wholeCells bool) []*seat
 			if other := f.OtherOf(c); other != nil {
 				kind, fate = "others", other.Name
 			}
+			if alone {
+				fate = fmt.Sprint(c)
+			}
 			for i, o := range whole {
 				if o.On.HasClient(c) {
 					fate += fmt.Sprint(" ", i, o.LosesZone(f.ClientZone(c)))
-					if o.Pick > 0 && f.Scenario.HasTriggers() {
+					if o.Pick > 0 && f.Scenario.HasTriggers() || o.Scope == scenario.OnHost {
 						fate += fmt.Sprint(" alone ", c)
+					} else if o.Scope == scenario.InCell {
+						fate += fmt.Sprint(" in ", f.ClientCell(c))
 					}
 				}
 			}

@@ -36,6 +36,8 @@ type Options struct {
 	// Timed holds virtual cores in place of burning real ones, GRPC carries
 	// baseline over grpc-go, and LeastLoaded routes it to the better of two hosts.
 	Timed, GRPC, LeastLoaded bool
+	// ClientProcesses gives each client a process of its own.
+	ClientProcesses bool
 	// NoDetection switches off the detection of dead and stalled gates.
 	NoDetection bool
 	// Null turns extra work off in both halves of each pair. Bare pairs the control

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"github.com/lanternfeed/ebb/lab/check"
 	"github.com/lanternfeed/ebb/lab/raw"
@@ -22,9 +21,6 @@ func Run(ctx context.Context, o Options) (*report.Report, error) {
 	o.Pairs = cmp.Or(o.Pairs, defaultPairs)
 	if !o.Scenario.Service.Yields {
 		return nil, BadInput{errors.New("service.yields: false is not built yet")}
-	}
-	if slices.ContainsFunc(o.Scenario.Events, func(e scenario.Event) bool { return e.Kind == scenario.Steal }) {
-		return nil, BadInput{errors.New("a steal event is not built yet for real processes; use `ebb lab sim`")}
 	}
 	first, err := o.prepare()
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"hash/fnv"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/wire/identity"
@@ -32,6 +33,10 @@ type plan struct {
 	// schedule is nil on one machine.
 	schedule *schedule
 	started  time.Time
+	// firstPorts has the first address of each of many machines.
+	firstPorts []string
+	// These sum up the pauses of steal events, in nanoseconds.
+	plannedPauses, madePauses atomic.Int64
 }
 
 func (o *Options) newPlan(pair int, arm raw.Arm) (*plan, error) {
@@ -43,7 +48,7 @@ func (o *Options) newPlan(pair int, arm raw.Arm) (*plan, error) {
 	p.setup = node.Setup{
 		Scenario: o.Scenario.Source, Shape: fleet.Shape, Seed: fleet.Seed, RoundTrip: o.RoundTrip,
 		Zoned: len(fleet.Zones) > 1, ZoneDelay: fleet.ZoneDelay(0, len(fleet.Zones)-1),
-		Timed: o.Timed, GRPC: o.GRPC, LeastLoaded: o.LeastLoaded, NoDetection: o.NoDetection, Insecure: o.Machines.Insecure,
+		Timed: o.Timed, GRPC: o.GRPC, LeastLoaded: o.LeastLoaded, NoDetection: o.NoDetection, Insecure: o.Machines.Insecure, ClientProcesses: o.ClientProcesses,
 		Bare: arm == raw.Bare || o.Ungated, Off: arm == raw.Control && !o.Interleave || o.Null, Config: o.Config,
 		FaultyDisks: slices.ContainsFunc(o.Scenario.Events, needsFaultyDisk),
 	}
@@ -107,6 +112,7 @@ func (p *plan) describe() raw.Run {
 	note(p.many(), fmt.Sprintf("Run on %d machines: %s. Times between machines are only as good as their clocks.", len(p.Machines.Addrs), p.whoRunsWhat()))
 	note(p.Machines.WholeCells, "Each cell is on one machine, so baseline does not cross the network. Extra work does, through the relays.")
 	note(p.LeastLoaded, "Baseline is routed to the less loaded of two hosts.")
+	note(p.ClientProcesses, "Each client has a process of its own.")
 	note(p.GRPC, "Baseline travels over grpc-go.")
 	note(p.NoDetection, "Failure detection is switched off.")
 	note(p.Config != nil, "Ebb's configuration was given, and not made from the scenario.")
@@ -120,7 +126,7 @@ func (p *plan) describe() raw.Run {
 		Interleaved: p.Interleave, LogsHeld: true, Build: build(), Site: p.Machines.site(), Started: p.started,
 		Variant: raw.Variant(map[string]bool{
 			"least-loaded": p.LeastLoaded, "grpc": p.GRPC, "no-detection": p.NoDetection, "strategy " + p.Strategy: p.Strategy != "",
-			"profile": p.Profile, "control-from": p.ControlFrom != "",
+			"client-processes": p.ClientProcesses, "profile": p.Profile, "control-from": p.ControlFrom != "",
 		}, p.Config),
 	}
 }

@@ -29,6 +29,7 @@ type tables struct {
 	others     *raw.Writer[raw.Other]
 	payloads   *raw.Writer[raw.Payload]
 	guards     *raw.Writer[raw.Guard]
+	calls      *raw.Writer[raw.Call]
 	closers    []func() error
 }
 
@@ -39,7 +40,8 @@ func createTables(dir string) (*tables, error) {
 		create(t, dir, raw.GateChanges, &t.gates), create(t, dir, raw.Records, &t.records),
 		create(t, dir, raw.Resources, &t.resources), create(t, dir, raw.NodeSamples, &t.samples),
 		create(t, dir, raw.Traffics, &t.traffic), create(t, dir, raw.RoundTrips, &t.roundTrips), create(t, dir, raw.Helds, &t.helds),
-		create(t, dir, raw.Others, &t.others), create(t, dir, raw.Payloads, &t.payloads), create(t, dir, raw.Guards, &t.guards))
+		create(t, dir, raw.Others, &t.others), create(t, dir, raw.Payloads, &t.payloads), create(t, dir, raw.Guards, &t.guards),
+		create(t, dir, raw.Calls, &t.calls))
 	if err != nil {
 		return nil, errors.Join(err, t.close())
 	}
@@ -98,6 +100,9 @@ func (r *recorder) take(report *node.Report, from *proc.Process) {
 	case t == nil:
 	case report.Request != nil:
 		t.requests.Write(report.Request)
+		for i := range report.Calls {
+			t.calls.Write(&report.Calls[i])
+		}
 	case report.Work != nil:
 		t.works.Write(report.Work)
 	case report.Other != nil:

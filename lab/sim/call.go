@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/lab/raw"
 	"github.com/lanternfeed/ebb/lab/scenario"
 	"github.com/lanternfeed/ebb/lanternfeed"
 	"github.com/lanternfeed/ebb/lanternfeed/ranking"
@@ -36,8 +37,9 @@ type call struct {
 	tries, sent int
 	to          *hostNode
 	whole       bool // its answer will be of use
-	began       mono.Time
-	quiet       bool
+	// It left the client, its host saw it, gave it a core and finished it.
+	leftAt, began, startedAt, finishedAt mono.Time
+	quiet                                bool
 
 	// proceed runs next. It spares each hop a closure of its own.
 	proceed func()
@@ -85,6 +87,7 @@ func (c *call) offer() {
 		if c.sent++; c.plan == scenario.Baseline {
 			r.used, r.rerouted = append(r.used, int32(host)), r.rerouted || c.tries > 1
 		}
+		c.leftAt = r.client.now
 		r.client.postBulk(c.to.node, c.bulk(), c.then((*call).arrive))
 		return
 	}
@@ -145,6 +148,14 @@ func (c *call) arrive() {
 
 // answered is the answer's arrival at the client.
 func (c *call) answered() {
+	if r := c.request; c.plan == scenario.Baseline && r.client.cell.calls != nil {
+		start := r.start()
+		row := raw.Call{Request: r.ID, Stage: c.stage, Host: c.to.spec.Index, Sent: c.leftAt.Sub(start), Back: r.client.now.Sub(start)}
+		if c.whole {
+			row.Seen, row.Began, row.Done, row.CPU = c.began.Sub(start), c.startedAt.Sub(start), c.finishedAt.Sub(start), c.cpu
+		}
+		r.calls = append(r.calls, row)
+	}
 	if c.whole {
 		c.end(true)
 	} else {

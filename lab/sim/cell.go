@@ -50,6 +50,9 @@ type cell struct {
 	helds       *rows[raw.Held]
 	others      *rows[raw.Other]
 	payloads    *rows[raw.Payload]
+	// calls is nil unless the run is a treated one that goes to a folder, where the checker can look for slow requests.
+	calls   *rows[raw.Call]
+	slowest raw.Slowest
 }
 
 // shared is what all cells read. It changes only between epochs.
@@ -84,6 +87,9 @@ func (w *world) newCell(index int, l *loop) *cell {
 	if !w.formsCells() {
 		c.name = fmt.Sprint("cell-", index)
 	}
+	if w.dir != "" && !w.off {
+		c.calls = t.calls.source()
+	}
 	c.store.perMessage, c.maxHeld = w.StoreCost, w.MaxHeld
 	others := slices.DeleteFunc(slices.Concat(w.fleet.OtherClients...), func(client int) bool { return w.fleet.ClientCell(client) != index })
 	c.stream = w.trace.Stream(append(others, c.spec.Clients...))
@@ -102,7 +108,7 @@ func (c *cell) schedule() {
 
 func (c *cell) arrive() {
 	r := c.spareRequests.get()
-	*r = request{Request: c.trace.Request(c.nextID, c.nextAt), bound: r.bound}
+	*r = request{Request: c.trace.Request(c.nextID, c.nextAt), bound: r.bound, calls: r.calls[:0]}
 	if r.bound.begin == nil {
 		r.bound.begin, r.bound.stageEnded = r.begin, r.stageEnded
 	}

@@ -117,12 +117,13 @@ func (h *host) run(c *call) {
 	if h.gate != nil && c.request.over {
 		c.left = float64(time.Microsecond)
 	}
+	c.startedAt = h.now
 	h.cores.start(&c.task)
 }
 
 func (h *host) served(c *call) {
 	i := slices.Index(h.calls, c)
-	h.calls = slices.Delete(h.calls, i, i+1)
+	h.calls, c.finishedAt = slices.Delete(h.calls, i, i+1), h.now
 	if len(h.calls) >= h.cores.count {
 		h.run(h.calls[h.cores.count-1])
 	}

@@ -35,6 +35,7 @@ type request struct {
 	// used lists the hosts that baseline has called. Unless it was rerouted, the trace knows them.
 	used         []int32
 	fewUsed      [6]int32
+	calls        []raw.Call // baseline's, if the cell keeps them
 	droppedAs    choose.Reason
 	rerouted     bool
 	baselineDone mono.Time  // zero until it is
@@ -223,6 +224,11 @@ func (r *request) record(row raw.Request) {
 	cell := r.client.cell
 	if r.other == nil {
 		cell.requests.add(row)
+		if cell.calls != nil && cell.slowest.Takes(row.Latency) {
+			for _, c := range r.calls {
+				cell.calls.add(c)
+			}
+		}
 		return
 	}
 	cell.others.add(raw.Other{ID: r.ID, Endpoint: r.other.Name, Client: r.Client, Zone: row.Zone, Scheduled: r.At, Latency: row.Latency, Status: row.Status})

@@ -102,6 +102,7 @@ type tables struct {
 	others      table[raw.Other]
 	payloads    table[raw.Payload]
 	guards      table[raw.Guard]
+	calls       table[raw.Call]
 }
 
 func (t *tables) open(dir string) {
@@ -119,6 +120,7 @@ func (t *tables) open(dir string) {
 	t.others.open(raw.Others, dir)
 	t.payloads.open(raw.Payloads, dir)
 	t.guards.open(raw.Guards, dir)
+	t.calls.open(raw.Calls, dir)
 }
 
 // collect passes on the tables that grow with the load. The others wait for close.
@@ -129,6 +131,7 @@ func (t *tables) collect() {
 	t.readBacks.collect()
 	t.others.collect()
 	t.payloads.collect()
+	t.calls.collect()
 }
 
 func (t *tables) close(r *raw.Recording) error {
@@ -136,5 +139,5 @@ func (t *tables) close(r *raw.Recording) error {
 		t.requests.close(&r.Requests), t.works.close(&r.Works), t.firings.close(&r.Firings), t.gateChanges.close(&r.GateChanges),
 		t.records.close(&r.Records), t.readBacks.close(&r.ReadBacks), t.resources.close(&r.Resources),
 		t.samples.close(&r.NodeSamples), t.traffic.close(&r.Traffics), t.roundTrips.close(&r.RoundTrips), t.helds.close(&r.Helds),
-		t.others.close(&r.Others), t.payloads.close(&r.Payloads), t.guards.close(&r.Guards))
+		t.others.close(&r.Others), t.payloads.close(&r.Payloads), t.guards.close(&r.Guards), t.calls.close(&r.Calls))
 }

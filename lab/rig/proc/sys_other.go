@@ -45,3 +45,11 @@ func PushInOn(int) error { return errors.ErrUnsupported }
 
 // Output is a child's standard output.
 var Output io.Writer = os.Stdout
+
+// NewShared needs Linux.
+func NewShared[T any]() (shared *T, path string, release func(), err error) {
+	return nil, "", nil, errors.ErrUnsupported
+}
+
+// OpenShared needs Linux.
+func OpenShared[T any](string) (*T, error) { return nil, errors.ErrUnsupported }

@@ -110,6 +110,76 @@ func (x *Job) GetCostNs() uint64 {
 	return 0
 }
 
+// Timing is a host's account of one of baseline's calls. Answers to plans have none.
+type Timing struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	SeenUnixNs int64                  `protobuf:"fixed64,1,opt,name=seen_unix_ns,json=seenUnixNs,proto3" json:"seen_unix_ns,omitempty"`
+	// It then waited for a core, and had its turn for ran_ns, of which cpu_ns on the core.
+	QueuedNs      int64 `protobuf:"varint,2,opt,name=queued_ns,json=queuedNs,proto3" json:"queued_ns,omitempty"`
+	RanNs         int64 `protobuf:"varint,3,opt,name=ran_ns,json=ranNs,proto3" json:"ran_ns,omitempty"`
+	CpuNs         int64 `protobuf:"varint,4,opt,name=cpu_ns,json=cpuNs,proto3" json:"cpu_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Timing) Reset() {
+	*x = Timing{}
+	mi := &file_lanternfeed_v1_feed_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Timing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Timing) ProtoMessage() {}
+
+func (x *Timing) ProtoReflect() protoreflect.Message {
+	mi := &file_lanternfeed_v1_feed_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Timing.ProtoReflect.Descriptor instead.
+func (*Timing) Descriptor() ([]byte, []int) {
+	return file_lanternfeed_v1_feed_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Timing) GetSeenUnixNs() int64 {
+	if x != nil {
+		return x.SeenUnixNs
+	}
+	return 0
+}
+
+func (x *Timing) GetQueuedNs() int64 {
+	if x != nil {
+		return x.QueuedNs
+	}
+	return 0
+}
+
+func (x *Timing) GetRanNs() int64 {
+	if x != nil {
+		return x.RanNs
+	}
+	return 0
+}
+
+func (x *Timing) GetCpuNs() int64 {
+	if x != nil {
+		return x.CpuNs
+	}
+	return 0
+}
+
 type CandidatesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Job           *Job                   `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
@@ -121,7 +191,7 @@ type CandidatesRequest struct {
 
 func (x *CandidatesRequest) Reset() {
 	*x = CandidatesRequest{}
-	mi := &file_lanternfeed_v1_feed_proto_msgTypes[1]
+	mi := &file_lanternfeed_v1_feed_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -133,7 +203,7 @@ func (x *CandidatesRequest) String() string {
 func (*CandidatesRequest) ProtoMessage() {}
 
 func (x *CandidatesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternfeed_v1_feed_proto_msgTypes[1]
+	mi := &file_lanternfeed_v1_feed_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -146,7 +216,7 @@ func (x *CandidatesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CandidatesRequest.ProtoReflect.Descriptor instead.
 func (*CandidatesRequest) Descriptor() ([]byte, []int) {
-	return file_lanternfeed_v1_feed_proto_rawDescGZIP(), []int{1}
+	return file_lanternfeed_v1_feed_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *CandidatesRequest) GetJob() *Job {
@@ -173,13 +243,14 @@ func (x *CandidatesRequest) GetTo() uint32 {
 type CandidatesResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Candidates    []byte                 `protobuf:"bytes,1,opt,name=candidates,proto3" json:"candidates,omitempty"`
+	Timing        *Timing                `protobuf:"bytes,2,opt,name=timing,proto3" json:"timing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CandidatesResponse) Reset() {
 	*x = CandidatesResponse{}
-	mi := &file_lanternfeed_v1_feed_proto_msgTypes[2]
+	mi := &file_lanternfeed_v1_feed_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -191,7 +262,7 @@ func (x *CandidatesResponse) String() string {
 func (*CandidatesResponse) ProtoMessage() {}
 
 func (x *CandidatesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternfeed_v1_feed_proto_msgTypes[2]
+	mi := &file_lanternfeed_v1_feed_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -204,12 +275,19 @@ func (x *CandidatesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CandidatesResponse.ProtoReflect.Descriptor instead.
 func (*CandidatesResponse) Descriptor() ([]byte, []int) {
-	return file_lanternfeed_v1_feed_proto_rawDescGZIP(), []int{2}
+	return file_lanternfeed_v1_feed_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CandidatesResponse) GetCandidates() []byte {
 	if x != nil {
 		return x.Candidates
+	}
+	return nil
+}
+
+func (x *CandidatesResponse) GetTiming() *Timing {
+	if x != nil {
+		return x.Timing
 	}
 	return nil
 }
@@ -224,7 +302,7 @@ type FeaturesRequest struct {
 
 func (x *FeaturesRequest) Reset() {
 	*x = FeaturesRequest{}
-	mi := &file_lanternfeed_v1_feed_proto_msgTypes[3]
+	mi := &file_lanternfeed_v1_feed_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -236,7 +314,7 @@ func (x *FeaturesRequest) String() string {
 func (*FeaturesRequest) ProtoMessage() {}
 
 func (x *FeaturesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternfeed_v1_feed_proto_msgTypes[3]
+	mi := &file_lanternfeed_v1_feed_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -249,7 +327,7 @@ func (x *FeaturesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeaturesRequest.ProtoReflect.Descriptor instead.
 func (*FeaturesRequest) Descriptor() ([]byte, []int) {
-	return file_lanternfeed_v1_feed_proto_rawDescGZIP(), []int{3}
+	return file_lanternfeed_v1_feed_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FeaturesRequest) GetJob() *Job {
@@ -269,13 +347,14 @@ func (x *FeaturesRequest) GetCandidates() []byte {
 type FeaturesResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Features      []byte                 `protobuf:"bytes,1,opt,name=features,proto3" json:"features,omitempty"`
+	Timing        *Timing                `protobuf:"bytes,2,opt,name=timing,proto3" json:"timing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FeaturesResponse) Reset() {
 	*x = FeaturesResponse{}
-	mi := &file_lanternfeed_v1_feed_proto_msgTypes[4]
+	mi := &file_lanternfeed_v1_feed_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -287,7 +366,7 @@ func (x *FeaturesResponse) String() string {
 func (*FeaturesResponse) ProtoMessage() {}
 
 func (x *FeaturesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternfeed_v1_feed_proto_msgTypes[4]
+	mi := &file_lanternfeed_v1_feed_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -300,12 +379,19 @@ func (x *FeaturesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeaturesResponse.ProtoReflect.Descriptor instead.
 func (*FeaturesResponse) Descriptor() ([]byte, []int) {
-	return file_lanternfeed_v1_feed_proto_rawDescGZIP(), []int{4}
+	return file_lanternfeed_v1_feed_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FeaturesResponse) GetFeatures() []byte {
 	if x != nil {
 		return x.Features
+	}
+	return nil
+}
+
+func (x *FeaturesResponse) GetTiming() *Timing {
+	if x != nil {
+		return x.Timing
 	}
 	return nil
 }
@@ -323,7 +409,7 @@ type ScoreRequest struct {
 
 func (x *ScoreRequest) Reset() {
 	*x = ScoreRequest{}
-	mi := &file_lanternfeed_v1_feed_proto_msgTypes[5]
+	mi := &file_lanternfeed_v1_feed_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -335,7 +421,7 @@ func (x *ScoreRequest) String() string {
 func (*ScoreRequest) ProtoMessage() {}
 
 func (x *ScoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternfeed_v1_feed_proto_msgTypes[5]
+	mi := &file_lanternfeed_v1_feed_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -348,7 +434,7 @@ func (x *ScoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScoreRequest.ProtoReflect.Descriptor instead.
 func (*ScoreRequest) Descriptor() ([]byte, []int) {
-	return file_lanternfeed_v1_feed_proto_rawDescGZIP(), []int{5}
+	return file_lanternfeed_v1_feed_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ScoreRequest) GetJob() *Job {
@@ -392,13 +478,14 @@ type ScoreResponse struct {
 	Top           []uint64               `protobuf:"fixed64,1,rep,packed,name=top,proto3" json:"top,omitempty"`
 	Scored        uint32                 `protobuf:"varint,2,opt,name=scored,proto3" json:"scored,omitempty"`
 	Sum           uint64                 `protobuf:"fixed64,3,opt,name=sum,proto3" json:"sum,omitempty"`
+	Timing        *Timing                `protobuf:"bytes,4,opt,name=timing,proto3" json:"timing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ScoreResponse) Reset() {
 	*x = ScoreResponse{}
-	mi := &file_lanternfeed_v1_feed_proto_msgTypes[6]
+	mi := &file_lanternfeed_v1_feed_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -410,7 +497,7 @@ func (x *ScoreResponse) String() string {
 func (*ScoreResponse) ProtoMessage() {}
 
 func (x *ScoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternfeed_v1_feed_proto_msgTypes[6]
+	mi := &file_lanternfeed_v1_feed_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -423,7 +510,7 @@ func (x *ScoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScoreResponse.ProtoReflect.Descriptor instead.
 func (*ScoreResponse) Descriptor() ([]byte, []int) {
-	return file_lanternfeed_v1_feed_proto_rawDescGZIP(), []int{6}
+	return file_lanternfeed_v1_feed_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ScoreResponse) GetTop() []uint64 {
@@ -447,6 +534,13 @@ func (x *ScoreResponse) GetSum() uint64 {
 	return 0
 }
 
+func (x *ScoreResponse) GetTiming() *Timing {
+	if x != nil {
+		return x.Timing
+	}
+	return nil
+}
+
 type LoadRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -455,7 +549,7 @@ type LoadRequest struct {
 
 func (x *LoadRequest) Reset() {
 	*x = LoadRequest{}
-	mi := &file_lanternfeed_v1_feed_proto_msgTypes[7]
+	mi := &file_lanternfeed_v1_feed_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -467,7 +561,7 @@ func (x *LoadRequest) String() string {
 func (*LoadRequest) ProtoMessage() {}
 
 func (x *LoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternfeed_v1_feed_proto_msgTypes[7]
+	mi := &file_lanternfeed_v1_feed_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -480,7 +574,7 @@ func (x *LoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadRequest.ProtoReflect.Descriptor instead.
 func (*LoadRequest) Descriptor() ([]byte, []int) {
-	return file_lanternfeed_v1_feed_proto_rawDescGZIP(), []int{7}
+	return file_lanternfeed_v1_feed_proto_rawDescGZIP(), []int{8}
 }
 
 type LoadResponse struct {
@@ -493,7 +587,7 @@ type LoadResponse struct {
 
 func (x *LoadResponse) Reset() {
 	*x = LoadResponse{}
-	mi := &file_lanternfeed_v1_feed_proto_msgTypes[8]
+	mi := &file_lanternfeed_v1_feed_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -505,7 +599,7 @@ func (x *LoadResponse) String() string {
 func (*LoadResponse) ProtoMessage() {}
 
 func (x *LoadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lanternfeed_v1_feed_proto_msgTypes[8]
+	mi := &file_lanternfeed_v1_feed_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -518,7 +612,7 @@ func (x *LoadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadResponse.ProtoReflect.Descriptor instead.
 func (*LoadResponse) Descriptor() ([]byte, []int) {
-	return file_lanternfeed_v1_feed_proto_rawDescGZIP(), []int{8}
+	return file_lanternfeed_v1_feed_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LoadResponse) GetCalls() uint32 {
@@ -539,22 +633,30 @@ const file_lanternfeed_v1_feed_proto_rawDesc = "" +
 	"\x04plan\x18\x03 \x01(\rR\x04plan\x12\x12\n" +
 	"\x04size\x18\x04 \x01(\x01R\x04size\x12\x12\n" +
 	"\x04part\x18\x05 \x01(\rR\x04part\x12\x17\n" +
-	"\acost_ns\x18\x06 \x01(\x04R\x06costNs\"^\n" +
+	"\acost_ns\x18\x06 \x01(\x04R\x06costNs\"u\n" +
+	"\x06Timing\x12 \n" +
+	"\fseen_unix_ns\x18\x01 \x01(\x10R\n" +
+	"seenUnixNs\x12\x1b\n" +
+	"\tqueued_ns\x18\x02 \x01(\x03R\bqueuedNs\x12\x15\n" +
+	"\x06ran_ns\x18\x03 \x01(\x03R\x05ranNs\x12\x15\n" +
+	"\x06cpu_ns\x18\x04 \x01(\x03R\x05cpuNs\"^\n" +
 	"\x11CandidatesRequest\x12%\n" +
 	"\x03job\x18\x01 \x01(\v2\x13.lanternfeed.v1.JobR\x03job\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\rR\x04from\x12\x0e\n" +
-	"\x02to\x18\x03 \x01(\rR\x02to\"4\n" +
+	"\x02to\x18\x03 \x01(\rR\x02to\"d\n" +
 	"\x12CandidatesResponse\x12\x1e\n" +
 	"\n" +
 	"candidates\x18\x01 \x01(\fR\n" +
-	"candidates\"X\n" +
+	"candidates\x12.\n" +
+	"\x06timing\x18\x02 \x01(\v2\x16.lanternfeed.v1.TimingR\x06timing\"X\n" +
 	"\x0fFeaturesRequest\x12%\n" +
 	"\x03job\x18\x01 \x01(\v2\x13.lanternfeed.v1.JobR\x03job\x12\x1e\n" +
 	"\n" +
 	"candidates\x18\x02 \x01(\fR\n" +
-	"candidates\".\n" +
+	"candidates\"^\n" +
 	"\x10FeaturesResponse\x12\x1a\n" +
-	"\bfeatures\x18\x01 \x01(\fR\bfeatures\"\xa7\x01\n" +
+	"\bfeatures\x18\x01 \x01(\fR\bfeatures\x12.\n" +
+	"\x06timing\x18\x02 \x01(\v2\x16.lanternfeed.v1.TimingR\x06timing\"\xa7\x01\n" +
 	"\fScoreRequest\x12%\n" +
 	"\x03job\x18\x01 \x01(\v2\x13.lanternfeed.v1.JobR\x03job\x12\x14\n" +
 	"\x05heavy\x18\x02 \x01(\bR\x05heavy\x12\x1e\n" +
@@ -564,11 +666,12 @@ const file_lanternfeed_v1_feed_proto_rawDesc = "" +
 	"\bfeatures\x18\x04 \x01(\fR\bfeatures\x12\x1e\n" +
 	"\n" +
 	"embeddings\x18\x05 \x01(\fR\n" +
-	"embeddings\"K\n" +
+	"embeddings\"{\n" +
 	"\rScoreResponse\x12\x10\n" +
 	"\x03top\x18\x01 \x03(\x06R\x03top\x12\x16\n" +
 	"\x06scored\x18\x02 \x01(\rR\x06scored\x12\x10\n" +
-	"\x03sum\x18\x03 \x01(\x06R\x03sum\"\r\n" +
+	"\x03sum\x18\x03 \x01(\x06R\x03sum\x12.\n" +
+	"\x06timing\x18\x04 \x01(\v2\x16.lanternfeed.v1.TimingR\x06timing\"\r\n" +
 	"\vLoadRequest\"$\n" +
 	"\fLoadResponse\x12\x14\n" +
 	"\x05calls\x18\x01 \x01(\rR\x05calls2\xba\x02\n" +
@@ -591,35 +694,39 @@ func file_lanternfeed_v1_feed_proto_rawDescGZIP() []byte {
 	return file_lanternfeed_v1_feed_proto_rawDescData
 }
 
-var file_lanternfeed_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_lanternfeed_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_lanternfeed_v1_feed_proto_goTypes = []any{
 	(*Job)(nil),                // 0: lanternfeed.v1.Job
-	(*CandidatesRequest)(nil),  // 1: lanternfeed.v1.CandidatesRequest
-	(*CandidatesResponse)(nil), // 2: lanternfeed.v1.CandidatesResponse
-	(*FeaturesRequest)(nil),    // 3: lanternfeed.v1.FeaturesRequest
-	(*FeaturesResponse)(nil),   // 4: lanternfeed.v1.FeaturesResponse
-	(*ScoreRequest)(nil),       // 5: lanternfeed.v1.ScoreRequest
-	(*ScoreResponse)(nil),      // 6: lanternfeed.v1.ScoreResponse
-	(*LoadRequest)(nil),        // 7: lanternfeed.v1.LoadRequest
-	(*LoadResponse)(nil),       // 8: lanternfeed.v1.LoadResponse
+	(*Timing)(nil),             // 1: lanternfeed.v1.Timing
+	(*CandidatesRequest)(nil),  // 2: lanternfeed.v1.CandidatesRequest
+	(*CandidatesResponse)(nil), // 3: lanternfeed.v1.CandidatesResponse
+	(*FeaturesRequest)(nil),    // 4: lanternfeed.v1.FeaturesRequest
+	(*FeaturesResponse)(nil),   // 5: lanternfeed.v1.FeaturesResponse
+	(*ScoreRequest)(nil),       // 6: lanternfeed.v1.ScoreRequest
+	(*ScoreResponse)(nil),      // 7: lanternfeed.v1.ScoreResponse
+	(*LoadRequest)(nil),        // 8: lanternfeed.v1.LoadRequest
+	(*LoadResponse)(nil),       // 9: lanternfeed.v1.LoadResponse
 }
 var file_lanternfeed_v1_feed_proto_depIdxs = []int32{
-	0, // 0: lanternfeed.v1.CandidatesRequest.job:type_name -> lanternfeed.v1.Job
-	0, // 1: lanternfeed.v1.FeaturesRequest.job:type_name -> lanternfeed.v1.Job
-	0, // 2: lanternfeed.v1.ScoreRequest.job:type_name -> lanternfeed.v1.Job
-	1, // 3: lanternfeed.v1.FeedService.Candidates:input_type -> lanternfeed.v1.CandidatesRequest
-	3, // 4: lanternfeed.v1.FeedService.Features:input_type -> lanternfeed.v1.FeaturesRequest
-	5, // 5: lanternfeed.v1.FeedService.Score:input_type -> lanternfeed.v1.ScoreRequest
-	7, // 6: lanternfeed.v1.FeedService.Load:input_type -> lanternfeed.v1.LoadRequest
-	2, // 7: lanternfeed.v1.FeedService.Candidates:output_type -> lanternfeed.v1.CandidatesResponse
-	4, // 8: lanternfeed.v1.FeedService.Features:output_type -> lanternfeed.v1.FeaturesResponse
-	6, // 9: lanternfeed.v1.FeedService.Score:output_type -> lanternfeed.v1.ScoreResponse
-	8, // 10: lanternfeed.v1.FeedService.Load:output_type -> lanternfeed.v1.LoadResponse
-	7, // [7:11] is the sub-list for method output_type
-	3, // [3:7] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	0,  // 0: lanternfeed.v1.CandidatesRequest.job:type_name -> lanternfeed.v1.Job
+	1,  // 1: lanternfeed.v1.CandidatesResponse.timing:type_name -> lanternfeed.v1.Timing
+	0,  // 2: lanternfeed.v1.FeaturesRequest.job:type_name -> lanternfeed.v1.Job
+	1,  // 3: lanternfeed.v1.FeaturesResponse.timing:type_name -> lanternfeed.v1.Timing
+	0,  // 4: lanternfeed.v1.ScoreRequest.job:type_name -> lanternfeed.v1.Job
+	1,  // 5: lanternfeed.v1.ScoreResponse.timing:type_name -> lanternfeed.v1.Timing
+	2,  // 6: lanternfeed.v1.FeedService.Candidates:input_type -> lanternfeed.v1.CandidatesRequest
+	4,  // 7: lanternfeed.v1.FeedService.Features:input_type -> lanternfeed.v1.FeaturesRequest
+	6,  // 8: lanternfeed.v1.FeedService.Score:input_type -> lanternfeed.v1.ScoreRequest
+	8,  // 9: lanternfeed.v1.FeedService.Load:input_type -> lanternfeed.v1.LoadRequest
+	3,  // 10: lanternfeed.v1.FeedService.Candidates:output_type -> lanternfeed.v1.CandidatesResponse
+	5,  // 11: lanternfeed.v1.FeedService.Features:output_type -> lanternfeed.v1.FeaturesResponse
+	7,  // 12: lanternfeed.v1.FeedService.Score:output_type -> lanternfeed.v1.ScoreResponse
+	9,  // 13: lanternfeed.v1.FeedService.Load:output_type -> lanternfeed.v1.LoadResponse
+	10, // [10:14] is the sub-list for method output_type
+	6,  // [6:10] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_lanternfeed_v1_feed_proto_init() }
@@ -633,7 +740,7 @@ func file_lanternfeed_v1_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lanternfeed_v1_feed_proto_rawDesc), len(file_lanternfeed_v1_feed_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
