@@ -1,3 +1,4 @@
+import array
 import asyncio
 import concurrent.futures
 import contextlib
@@ -13,6 +14,8 @@ import sys
 import threading
 import time
 import types
+import uuid
+from decimal import Decimal
 
 import grpc
 import pytest
@@ -805,8 +808,35 @@ def test_a_bad_field_costs_only_the_plan(client, fields):
     assert (result.value, result.reason) == ("base", "excluded") and result.error
 
 
-def test_an_endpoint_counts_as_its_text(client):
-    assert client.do(ebb.Request(endpoint=["home"]), lambda: "base", {}).value == "base"
+class Integer:
+    """Is like NumPy's."""
+
+    def __index__(self):
+        return 7
+
+
+@pytest.mark.parametrize("field", ["endpoint", "user", "segment", "shard", "shards"])
+@pytest.mark.parametrize(
+    "value", [["minors"], (b"minors",), array.array("q", [7]), 7.0, Decimal("7.0"), True, enum.Enum("Age", "minors")(1)]
+)
+def test_a_name_of_another_type_gets_no_plan_and_is_logged(client, caplog, monkeypatch, field, value):
+    monkeypatch.setattr(ebb._race, "_complaints", set())
+    _wire.begin(1, ebb.Request(shards=[7]), 0, ())  # What is remembered of it must not stand for 7.0.
+    result = client.do(ebb.Request(**{field: [value] if field == "shards" else value}), lambda: "base", {"heavy": str})
+    assert (result.value, result.reason) == ("base", "excluded") and str(result.error) in caplog.text
+
+
+def test_a_name_counts_as_the_text_that_it_stands_for():
+    def begin(name):
+        return _wire.begin(1, ebb.Request(endpoint=name, user=name, segment=name, shard=name, shards=[name]), 0, ())
+
+    assert begin(Integer()) == begin(7) == begin(b"7") == begin("7")
+    assert begin(uuid.UUID(int=7)) == begin(str(uuid.UUID(int=7)))
+
+
+def test_only_a_user_or_a_shard_may_be_bytes_that_are_no_text(client):
+    assert _wire.begin(1, ebb.Request(user=b"\xfe", shard=b"\xff"), 0, ())
+    assert client.do(ebb.Request(segment="niños".encode("latin-1")), str, {}).reason == "excluded"
 
 
 def test_a_dict_that_is_filled_again_changes_no_earlier_requests_plan(agent, client, meanwhile):

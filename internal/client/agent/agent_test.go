@@ -274,6 +274,22 @@ func TestAFeatureThatWouldBeIgnoredIsNamedInTheResult(t *testing.T) {
 	}
 }
 
+func TestANameThatCouldEscapeItsLimitGetsNoPlan(t *testing.T) {
+	a := connect(t, start(t, ebbtest.Enhanced(t, "heavy", echo{})))
+	for id, c := range []struct{ endpoint, user, segment, want string }{
+		{"[home]", "u", "", "the endpoint is"},
+		{"home", "1234.0", "", "the user is"},
+		{"home", "u", "[b'minors']", "the segment is"},
+		{"home", "u", "ni\xf1os", "the segment is"},
+	} {
+		a.send(newFrame(beginFrame, int64(id+1)).int(0).int(0).int(0).int(0).text(c.endpoint).text(c.user).text(c.segment).text("").
+			length(1).text("heavy").length(0).length(0).text("").length(0))
+		if result := string(a.expect(resultFrame).rest); !strings.Contains(result, c.want) || !strings.Contains(result, "excluded") {
+			t.Errorf("%+v: the result is %q", c, result)
+		}
+	}
+}
+
 func TestAProcessThatGoesEndsOnlyItsOwnPlans(t *testing.T) {
 	sdk := ebbtest.Enhanced(t, "heavy", echo{})
 	server := start(t, sdk)

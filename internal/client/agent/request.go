@@ -64,6 +64,7 @@ func (s *session) begin(id int64, in *reader) error {
 	r.stated.Hints = list(in, func() ebb.Hint { return ebb.Hint{Plan: in.text(), Value: in.float()} })
 	r.traceParent = in.text()
 	r.readFeatures(in)
+	r.checkNames()
 	switch {
 	case in.err != nil:
 		return in.err
@@ -100,7 +101,22 @@ func (r *request) readFeatures(in *reader) {
 		}
 		return ebb.Category(name, in.text())
 	})
-	r.stated.Exclude = r.stated.Exclude || r.badField != nil
+}
+
+// checkNames excludes a request that has any bad field.
+func (r *request) checkNames() {
+	check := func(field, text string, by func(string) error) {
+		if err := by(text); err != nil {
+			r.badField = fmt.Errorf("the %s is %+.64q: %w", field, text, err)
+		}
+	}
+	check("endpoint", r.stated.Endpoint, client.CheckName)
+	check("segment", r.stated.Segment, client.CheckName)
+	check("user", r.stated.User, client.CheckUser)
+	if r.badField != nil {
+		r.stated.Exclude = true
+		r.toldOfBadField.Do(func() { go r.log.Warn("a request got no plan", "error", r.badField) })
+	}
 }
 
 func (r *request) serve() {

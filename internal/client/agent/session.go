@@ -29,6 +29,8 @@ type session struct {
 	unstarted []*request
 	works     map[int64]*work
 
+	toldOfBadField sync.Once
+
 	wake   wait.Signal
 	mu     sync.Mutex // guards the rest
 	unsent net.Buffers

@@ -78,8 +78,10 @@ func (v *visitor) describe(c *call) (req ebb.Request, timeout time.Duration, err
 		switch name[len(headerPrefix):] {
 		case "User":
 			req.User, err = only(values)
+			err = cmp.Or(err, client.CheckUser(req.User))
 		case "Segment":
 			req.Segment, err = only(values)
+			err = cmp.Or(err, client.CheckName(req.Segment))
 		case "Shard":
 			req.Shard, err = only(values)
 		case "Size":
@@ -112,7 +114,12 @@ func (v *visitor) describe(c *call) (req ebb.Request, timeout time.Duration, err
 
 func isControl(r rune) bool { return r != '\t' && unicode.IsControl(r) }
 
+// only takes a list as repeated headers, which a proxy may have joined with commas.
 func only(values []string) (string, error) {
+	values = strings.Split(strings.Join(values, ","), ",")
+	for i := range values {
+		values[i] = strings.TrimSpace(values[i])
+	}
 	if slices.Min(values) != slices.Max(values) {
 		return "", errors.New("want one value")
 	}

@@ -72,3 +72,20 @@ func TestHeadersCountOnlyFromLoopbackOrAClient(t *testing.T) {
 		}
 	}
 }
+
+func TestAUserOrSegmentThatCouldEscapeItsLimitIsRefused(t *testing.T) {
+	for _, name := range []string{"Ebb-User", "Ebb-Segment"} {
+		describe := func(value string) (ebb.Request, error) {
+			req, _, err := (&visitor{trusted: true}).describe(&call{route: &route{}, header: http.Header{name: {value}}})
+			return req, err
+		}
+		for _, value := range []string{`["minors"]`, `"minors"`, `b'minors'`, "minors, adults", "minors,"} {
+			if _, err := describe(value); err == nil || !strings.Contains(err.Error(), name) {
+				t.Errorf("%s: %s gives %v", name, value, err)
+			}
+		}
+		if req, err := describe("minors, minors"); err != nil || req.User+req.Segment != "minors" {
+			t.Errorf("%s, given twice and joined, gives %+v and %v", name, req, err)
+		}
+	}
+}

@@ -64,7 +64,7 @@ class Race(Generic[T, P]):
         self._id = session.next_id()
         try:
             start = now if self._request.start is None else self._request.start
-            self._endpoint = _wire.name_of(self._request.endpoint)
+            self._endpoint = _wire.plain_name("endpoint", self._request.endpoint)
             self._plans = dict(self._plans)  # The caller may fill its own again for another request.
             frame = _wire.begin(self._id, self._request, now - start, self._plans)
         except (TypeError, ValueError, AttributeError, OverflowError, struct.error) as error:

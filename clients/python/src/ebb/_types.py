@@ -3,6 +3,7 @@
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Generic, Literal, NamedTuple, TypeVar
+from uuid import UUID
 
 T = TypeVar("T")
 
@@ -13,7 +14,7 @@ class Request:
 
     endpoint: str = ""
     """Groups requests whose baseline takes about as long. The cutoff is measured for each endpoint."""
-    user: str | int | None = None
+    user: str | int | UUID | None = None
     """Keeps a person in or out of roll-outs and the holdout."""
     segment: str | None = None
     """Groups requests whose value is measured together."""

@@ -1,12 +1,16 @@
 """The frames of the agent's protocol, which clients/PROTOCOL.md defines."""
 
+import contextlib
 import enum
 import functools
 import math
+import operator
 import os
 import struct
 import traceback
+import uuid
 from collections.abc import Collection, Mapping
+from typing import Any
 from urllib.parse import urlsplit
 
 from ._types import Request
@@ -72,6 +76,24 @@ def name_of(value: object) -> str:
     return "" if value is None else str(value)
 
 
+def plain_name(field: str, value: Any, errors: str = "strict") -> str:
+    """Refuses what prints as something else than it stands for, and so would escape its limits or the holdout."""
+    if value is None or isinstance(value, (str, uuid.UUID)):
+        return name_of(value)
+    with contextlib.suppress(TypeError, UnicodeError):
+        if isinstance(value, (bytes, bytearray)):
+            return value.decode("utf-8", errors)
+        if not isinstance(value, bool):
+            return str(int(operator.index(value)))
+    wanted = "a str, an int, a UUID or UTF-8 bytes"
+    raise TypeError(f"ebb: Request.{field} must be {wanted}, and not this {type(value).__name__}")
+
+
+def _key(field: str, value: object) -> str:
+    """A user or a shard may be any bytes."""
+    return plain_name(field, value, "backslashreplace")
+
+
 def text(value: object) -> bytes:
     data = name_of(value).encode("utf-8", "backslashreplace")
     return _LENGTH.pack(len(data)) + data
@@ -94,6 +116,16 @@ def _names(*values: object) -> bytes:
     return texts(values)
 
 
+@functools.lru_cache(256, typed=True)
+def _shards(*values: object) -> bytes:
+    return texts([_key("shards", each) for each in values])
+
+
+def _limited(field: str, value: object) -> bytes:
+    """Lets the agent see, and refuse, a name that was read in the wrong encoding."""
+    return blob(plain_name(field, value).encode("utf-8", "surrogatepass"))
+
+
 def failure(error: BaseException | None) -> bytes:
     return _EMPTY if error is None else text("".join(traceback.format_exception_only(error)).strip()[:1000])
 
@@ -107,14 +139,15 @@ def _feature(name: str, value: float | str | None) -> bytes:
 def begin(ident: int, r: Request, age: float, plans: Collection[str]) -> bytes:
     if not -1 < age < 86400:
         raise ValueError("ebb: Request.start must come from time.monotonic()")
-    if isinstance(r.shards, str):
+    if isinstance(r.shards, (str, bytes, bytearray)):
         raise TypeError("ebb: Request.shards must be a list, and not a string")
     deadline = 0 if r.deadline is None else max(int(min(r.deadline, 1e9) * 1e9), 1)
     hints = items([_name(plan) + _FLOAT.pack(value) for plan, value in r.hints.items()]) if r.hints else _EMPTY
     features = items([_feature(*each) for each in r.features.items()]) if r.features else _EMPTY
     numbers = _BEGIN.pack(int(age * 1e9), deadline, r.size, bool(r.exclude))
-    names = text(r.endpoint), text(r.user), text(r.segment), text(r.shard)
-    body = b"".join((numbers, *names, _names(*plans), _names(*r.shards), hints, text(r.traceparent), features))
+    endpoint, segment = _limited("endpoint", r.endpoint), _limited("segment", r.segment)
+    names = endpoint, text(_key("user", r.user)), segment, text(_key("shard", r.shard))
+    body = b"".join((numbers, *names, _names(*plans), _shards(*r.shards), hints, text(r.traceparent), features))
     if len(body) > 1 << 20:
         raise ValueError("ebb: the Request's fields are over 1 MiB")
     return frame(BEGIN, ident, body)
