@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 
+	"github.com/lanternfeed/ebb/internal/base/pulse"
 	"github.com/lanternfeed/ebb/internal/client"
 	"github.com/lanternfeed/ebb/internal/control/directory"
 	"github.com/lanternfeed/ebb/internal/value/token"
@@ -78,6 +79,8 @@ func (c *Client) RecordNamed(ctx context.Context, token, name string, outcome fl
 	case c == nil:
 		return errors.New("ebb: Record on a nil client")
 	}
+	pulse.Await()
+	defer pulse.Awaited()
 	return c.core.Session().RecordNamed(ctx, token, name, outcome)
 }
 

@@ -38,6 +38,8 @@ func (g *Gate) serve(conn net.Conn) {
 		g.cfg.Logger.Debug("ebb gate: refused a connection", "from", conn.RemoteAddr(), "error", err)
 		return
 	}
+	pulse.Await() // Any frame may start a handler.
+	defer pulse.Awaited()
 	transport.UnwatchDuringPulse(conn)
 	out := &dispatcher{Queue: link.NewQueue(), peer: lanewire.PeerOf(conn)}
 	out.Topic = lanewire.Topic

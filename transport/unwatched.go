@@ -22,8 +22,8 @@ func Unwatch(conn net.Conn) {
 	}
 }
 
-// UnwatchDuringPulse is Unwatch for a process that runs its user's code. It holds only while the pulse
-// beats, so a goroutine that never yields is preempted as soon as it would be in a busy process.
+// UnwatchDuringPulse is Unwatch for a process that runs its user's code. It holds only while the pulse is quick, or none
+// of that code awaits Ebb, so a goroutine that never yields is preempted as soon as it would be in a busy process.
 func UnwatchDuringPulse(conn net.Conn) {
 	if c := beneath(conn); c != nil {
 		c.followsPulse.Store(canUnwatch)
@@ -31,7 +31,7 @@ func UnwatchDuringPulse(conn net.Conn) {
 }
 
 func (c *nonblocking) isUnwatched() bool {
-	return c.unwatched.Load() || c.followsPulse.Load() && pulse.Beating()
+	return c.unwatched.Load() || c.followsPulse.Load() && pulse.Covers()
 }
 
 // reading is a Read in progress.
@@ -63,6 +63,10 @@ func (c *nonblocking) Read(p []byte) (int, error) {
 
 func (c *nonblocking) readOnce(fd uintptr) (done bool) {
 	r := &c.reading
-	r.n, r.errno = rawRead(fd, r.p)
+	if c.isUnwatched() { // That may have changed while it waited.
+		r.n, r.errno = rawRead(fd, r.p)
+	} else {
+		r.n, r.errno = watchedRead(fd, r.p)
+	}
 	return r.errno != syscall.EAGAIN
 }

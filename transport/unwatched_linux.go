@@ -10,11 +10,15 @@ const canUnwatch = true
 
 func rawRead(fd uintptr, p []byte) (int, syscall.Errno) {
 	if raceDetector {
-		n, err := syscall.Read(int(fd), p)
-		errno, _ := errors.AsType[syscall.Errno](err)
-		return max(n, 0), errno
+		return watchedRead(fd, p)
 	}
 	return rawCall(syscall.SYS_READ, fd, p)
+}
+
+func watchedRead(fd uintptr, p []byte) (int, syscall.Errno) {
+	n, err := syscall.Read(int(fd), p)
+	errno, _ := errors.AsType[syscall.Errno](err)
+	return max(n, 0), errno
 }
 
 // rawWrite returns how much of p the kernel took without waiting.

@@ -65,6 +65,8 @@ func Do[T any](ctx context.Context, c *Client, in choose.Input, arrived time.Tim
 	var res Result[T]
 	var extra *race[T]
 	if d.Plan != nil || d.Book != nil {
+		pulse.Await()
+		defer pulse.Awaited()
 		extra = startRace(ctx, c, &in, &d, start, plans)
 		extra.place = seat.Place
 		defer extra.end()
@@ -139,7 +141,9 @@ func (c *Client) decide(now mono.Time, in *choose.Input, process *Process) (d ch
 		if !c.script.Unstalled {
 			in.Stalls = process.stalls.Load()
 		}
-		if d = c.chooser.Decide(now, in, rand.Uint64()); d.Plan != nil || d.Reason == choose.Starved {
+		if d = c.chooser.Decide(now, in, rand.Uint64()); d.Plan != nil {
+			pulse.Plan()
+		} else if d.Reason == choose.Starved {
 			pulse.Want()
 		}
 	}

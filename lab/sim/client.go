@@ -68,7 +68,7 @@ func (c *client) decide(in *choose.Input, seat *room.Seat) choose.Decision {
 	in.Stalls = c.pulse.stalls
 	d := c.chooser.Decide(c.now, in, c.rand.Uint64())
 	if d.Plan != nil || d.Reason == choose.Starved {
-		c.pulse.want(c.now)
+		c.pulse.want(c.now, d.Reason == choose.Starved)
 	}
 	place.Vet(c.now, &d, c.line())
 	return d

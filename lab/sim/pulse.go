@@ -4,36 +4,48 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	realpulse "github.com/lanternfeed/ebb/internal/base/pulse"
 	"github.com/lanternfeed/ebb/internal/client/choose"
 )
-
-// A real pulse beats each pulseEvery, until one to two seconds after it was last wanted.
-const pulseEvery, pulseLasts = 10 * time.Millisecond, 1500 * time.Millisecond
 
 // pulse stands where package pulse does: it tells a client how late its timers are.
 // Only a freeze makes them late, so its beats need no events.
 type pulse struct {
-	// It beats at due and each pulseEvery after that, up to until.
-	due, until mono.Time
-	stalls     *choose.Stalls // nil until there has been one
+	pace realpulse.Pace
+	due  mono.Time // zero while it has stopped
+	// plans and urgent are what has been asked since the last beat.
+	plans  int64
+	urgent bool
+	stalls *choose.Stalls // nil until there has been one
 }
 
-func (p *pulse) want(now mono.Time) {
-	if now > p.until {
-		p.due = now.Add(pulseEvery)
+// want is for a request that has a plan, or is starved of one.
+func (p *pulse) want(now mono.Time, starved bool) {
+	p.beatUntil(now)
+	if p.urgent = p.urgent || starved; !starved {
+		p.plans++
 	}
-	p.until = now.Add(pulseLasts)
+	if p.due == 0 {
+		p.beat(now, 0)
+	}
+}
+
+func (p *pulse) beatUntil(now mono.Time) {
+	for p.due != 0 && p.due < now {
+		p.beat(p.due, 0)
+	}
+}
+
+func (p *pulse) beat(now mono.Time, late time.Duration) {
+	gap := p.pace.Next(now, late, p.plans, p.urgent)
+	if p.due, p.plans, p.urgent = now.Add(gap), 0, false; gap == 0 {
+		p.due = 0
+	}
 }
 
 // thawed follows a time for which the process did not run.
 func (p *pulse) thawed(since, now mono.Time) {
-	if since > p.until {
-		return
-	}
-	if p.due < since {
-		p.due = since.Add(pulseEvery - since.Sub(p.due)%pulseEvery)
-	}
-	if p.due >= now {
+	if p.beatUntil(since); p.due == 0 || p.due >= now {
 		return
 	}
 	var before choose.Stalls
@@ -43,5 +55,5 @@ func (p *pulse) thawed(since, now mono.Time) {
 	if after, counts := before.With(now, now.Sub(p.due)); counts {
 		p.stalls = new(after)
 	}
-	p.due, p.until = now.Add(pulseEvery), p.until.Add(now.Sub(p.due))
+	p.beat(now, now.Sub(p.due))
 }
