@@ -77,9 +77,9 @@ func (r *Room) Leave(at mono.Time, seat *room.Seat, held time.Duration) (watch b
 	return r.room.Leave(at, seat, held)
 }
 
-// Rested notes that a request went on for so long after its call.
-func (r *Room) Rested(p room.Place, took time.Duration) {
-	r.with(func(r *room.Room) { r.Rested(p, took) })
+// Rested notes that one of an endpoint's requests went on for so long after its call.
+func (r *Room) Rested(endpoint string, took time.Duration) {
+	r.with(func(r *room.Room) { r.Rested(r.PlaceOf(endpoint), took) })
 }
 
 // Deserted notes that a request's caller left at the given time.

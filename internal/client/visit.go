@@ -65,7 +65,8 @@ func (c *Client) timeRest(p room.Place, since mono.Time, done <-chan struct{}, d
 	select {
 	case <-done:
 		if deadline.IsZero() || time.Now().Before(deadline) {
-			c.room.Rested(p, mono.Quick().Sub(since))
+			took := mono.Quick().Sub(since)
+			c.room.with(func(r *room.Room) { r.Rested(p, took) })
 		}
 	case <-tooLong.C:
 	case <-c.closed.Done():

@@ -21,6 +21,7 @@ const (
 	returnFrame
 	loadFrame
 	spentFrame
+	restedFrame
 )
 
 // The kinds of frame that the agent sends.

@@ -65,6 +65,10 @@ func (s *session) begin(id int64, in *reader) error {
 	r.traceParent = in.text()
 	r.readFeatures(in)
 	r.checkNames()
+	signs := r.signs(age)
+	if len(in.rest) > 0 { // A client of 0.5 says no more.
+		signs.Away = in.duration()
+	}
 	switch {
 	case in.err != nil:
 		return in.err
@@ -75,7 +79,7 @@ func (s *session) begin(id int64, in *reader) error {
 	}
 	r.visit = visit{endpoint: r.stated.Endpoint, size: (&choose.Input{Size: r.stated.Size}).Units(), start: mono.Now()}
 	s.cpu.baselineBegan(&r.visit)
-	r.seat = s.process.Room.Enter(r.visit.start, r.visit.start.Add(-age), (&choose.Input{Endpoint: r.stated.Endpoint, Exclude: r.stated.Exclude}).MeasuredAs(), r.signs(age))
+	r.seat = s.process.Room.Enter(r.visit.start, r.visit.start.Add(-age), (&choose.Input{Endpoint: r.stated.Endpoint, Exclude: r.stated.Exclude}).MeasuredAs(), signs)
 	r.wanted, r.abandon = context.WithCancel(s.ctx)
 	s.requests[id], s.unstarted = r, append(s.unstarted, r)
 	return nil

@@ -53,6 +53,15 @@ func TestACallerThatLeavesDuringAHoldShortensLaterOnes(t *testing.T) {
 	}
 }
 
+func TestWorkThatAProcessDoesAfterItsCallsIsPassedOn(t *testing.T) {
+	a, told := deciding(t, 0)
+	rested := func(took time.Duration) frame { return newFrame(restedFrame, 0).text("home").duration(took) }
+	a.send(rested(0), rested(time.Second), begin(1))
+	if in := <-told; in.RestSpread != time.Second/2 {
+		t.Errorf("it is said to vary by %v", in.RestSpread)
+	}
+}
+
 func TestAProcessHoldsAsManyRepliesAsTheAgentIsTold(t *testing.T) {
 	const maxHeld = 2
 	a, told := deciding(t, maxHeld)

@@ -95,6 +95,8 @@ func (s *session) handle(kind byte, in *reader) error {
 		s.process.SetLoad(in.duration(), int(in.int()))
 	case spentFrame:
 		s.spent(id, in)
+	case restedFrame:
+		s.process.Room.Rested(in.text(), in.duration())
 	}
 	return in.err
 }

@@ -26,6 +26,8 @@ type Signs struct {
 	// Start is any number that stands for the request's stated start.
 	Start       int64
 	Trace, User string
+	// Away is how long ago its thread's last call returned.
+	Away time.Duration
 }
 
 // Call is one call of Do, which may be among several that a request makes one after another.

@@ -46,10 +46,44 @@ func TestAHoldBeforeOtherWorkIsBoundedToo(t *testing.T) {
 
 // This is expected to fail: journal/room-for-held-replies.md.
 func TestWorkThatNothingShowsFillsNoWorkers(t *testing.T) {
-	s := roomtest.Service{PerSecond: 80, Processes: 1, Places: 8, After: 40 * ms}
-	without := s.Run(1, newRoom)
-	s.Plan = 50 * ms
-	knownbug.Shows(t, s.Run(1, newRoom).P99 > without.P99*11/10, "it looks like a service whose replies leave at once")
+	harmed := true
+	for _, s := range []roomtest.Service{
+		{PerSecond: 80, Places: 8, After: 40 * ms},
+		{PerSecond: 80, Places: 8, After: 30 * ms, AfterTail: true, Threads: true},
+		{PerSecond: 200, Places: 28, Sheds: true, After: 40 * ms, Threads: true},
+	} {
+		s.Processes = 1
+		without := s.Run(1, newRoom)
+		s.Plan = 50 * ms
+		with := s.Run(1, newRoom)
+		harmed = harmed && (with.P99 > without.P99*11/10 || with.Refused > 1.05*without.Refused)
+	}
+	knownbug.Shows(t, harmed, "it looks like a service whose threads wait for work")
+}
+
+func TestThreadsThatComeBackLateAreNotFilled(t *testing.T) {
+	for name, s := range map[string]roomtest.Service{
+		"eight threads":           {PerSecond: 80, Places: 8, After: 40 * ms, Plan: 50 * ms, AfterExactly: true},
+		"whose work varies":       {PerSecond: 80, Places: 8, After: 40 * ms, Plan: 50 * ms},
+		"threads and a long plan": {PerSecond: 100, Places: 24, After: 130 * ms, Plan: 150 * ms, AfterExactly: true},
+		"single workers":          {PerSecond: 56, Processes: 4, Places: 1, After: 30 * ms, Plan: 50 * ms, AfterExactly: true},
+	} {
+		s.Threads = true
+		harmless(t, name, s, newRoom)
+	}
+}
+
+func TestThreadsThatOnlyWaitForWorkKeepTheirRoom(t *testing.T) {
+	for _, s := range []roomtest.Service{
+		{PerSecond: 200, Places: 1000}, {PerSecond: 200, Places: 32, Prestarted: true}, {PerSecond: 200, Places: 200, Prestarted: true},
+		{PerSecond: 20, Places: 10, Prestarted: true}, {PerSecond: 200, Paced: true, Places: 32, Prestarted: true},
+	} {
+		s.Plan = 50 * ms
+		without := harmless(t, "unseen", s, newRoom)
+		if s.Threads = true; harmless(t, "seen", s, newRoom) < 0.8*without {
+			t.Errorf("%+v: plans were lost", s)
+		}
+	}
 }
 
 func TestWritingTheReplyCostsNoRoom(t *testing.T) {

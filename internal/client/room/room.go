@@ -67,9 +67,10 @@ type Room struct {
 	// lost is the share of plans that are given up for want of room, by the places that were spare at their start.
 	lost [mostSpare + 1]float64
 
-	calls  calls
-	limit  limit
-	stated stated
+	calls   calls
+	limit   limit
+	stated  stated
+	threads threads
 }
 
 type endpoint struct {
@@ -122,13 +123,13 @@ type Hold struct {
 // Enter counts a request that began at start, which must Leave. It also returns the hold that must end for it, if any.
 func (r *Room) Enter(now, start mono.Time, name string, signs Signs) (seat Seat, end *Hold) {
 	r.advance(now)
+	seat.Call = r.calls.begin(now, name, signs)
 	if r.arrivals++; r.arrived != 0 {
 		r.gap += (r.at.Sub(r.arrived) - r.gap) / remembered
 	}
 	if r.arrived = r.at; len(r.holds) > 0 {
 		r.credit = provenGaps * r.gap
 	}
-	seat.Call = r.calls.begin(now, name, signs)
 	own := r.endpointOf(seat.place.endpoint)
 	seat.Place = Place{endpoint: own, start: start, entered: now}
 	seat.Timeout, seat.RestSpread = own.leavers.timeout(now), own.after.most-own.after.mean
@@ -139,6 +140,8 @@ func (r *Room) Enter(now, start mono.Time, name string, signs Signs) (seat Seat,
 	}
 	if seat.place.earlier > 0 {
 		start = now // It was counted in its earlier calls.
+	} else if signs.Away > 0 {
+		r.threads.enter(r.at, signs.Away)
 	}
 	own.enter(now, start)
 	r.all.enter(now, start)
@@ -176,7 +179,8 @@ func (r *Room) Leave(now mono.Time, seat *Seat, held time.Duration) (watch bool)
 		work := max(now.Sub(seat.Place.entered)-held, 0)
 		r.all.leave(work, own.after.mean)
 		own.leave(work, own.after.mean)
-		r.restsUntil = max(r.restsUntil, now.Add(own.after.mean))
+		r.threads.leave(work + held)
+		r.restsUntil = max(r.restsUntil, now.Add(max(own.after.mean, r.threads.rest())))
 	}
 	return r.calls.endsItsContext(&seat.Call) && own.after.due(now)
 }
@@ -187,6 +191,9 @@ func (r *Room) Rested(p Place, took time.Duration) {
 		p.endpoint.after.note(max(took, 0))
 	}
 }
+
+// PlaceOf returns a Place that serves Rested, for a request that is known only by its endpoint.
+func (r *Room) PlaceOf(name string) Place { return Place{endpoint: r.endpointOf(signOf(name).number)} }
 
 // Deserted notes that a request's caller has stopped waiting for it.
 func (r *Room) Deserted(now mono.Time, p Place, how Departure) {
@@ -258,7 +265,7 @@ func (r *Room) makeWay(own *endpoint) *Hold {
 	if r.spare(own) >= 0 {
 		return nil
 	}
-	anyWillDo := own.spare() >= 0 || own.held == 0 && r.all.spare() < 0
+	anyWillDo := own.spare() >= 0 || own.held == 0 && r.spareInAll() < 0
 	for i, h := range slices.Backward(r.holds) {
 		if anyWillDo || h.Place.endpoint == own {
 			r.holds = slices.Delete(r.holds, i, i+1)
@@ -275,7 +282,11 @@ func (r *Room) count(h *Hold, held, ended int) {
 	}
 }
 
-func (r *Room) spare(own *endpoint) int { return min(r.all.spare(), own.spare()) - r.Unseated }
+func (r *Room) spare(own *endpoint) int { return min(r.spareInAll(), own.spare()-r.Unseated) }
+
+func (r *Room) spareInAll() int {
+	return min(r.all.spare(), r.threads.room(r.all.inside.most())-(r.all.open-r.all.ended)) - r.Unseated
+}
 
 func (r *Room) endpointOf(name uint64) *endpoint {
 	if known := r.endpoints[name]; known != nil {

@@ -54,19 +54,20 @@ class Race(Generic[T, P]):
         self._start = self._baseline_done = now
         self.wake: Callable[[], object] | None = None
 
-    def begin(self, session: Session | None) -> None:
+    def begin(self, session: Session | None, returned: float | None = None) -> None:
+        """`returned` is when the last call of a thread that blocks did so."""
         if current.get() is not None:  # Its time would pass for a real request's.
             self._word = _Word(0, "excluded")
         elif session is not None:
-            self._begin(session, self._start)
+            self._begin(session, self._start, 0.0 if returned is None else self._start - returned)
 
-    def _begin(self, session: Session, now: float) -> None:
+    def _begin(self, session: Session, now: float, away: float) -> None:
         self._id = session.next_id()
         try:
             start = now if self._request.start is None else self._request.start
             self._endpoint = _wire.plain_name("endpoint", self._request.endpoint)
             self._plans = dict(self._plans)  # The caller may fill its own again for another request.
-            frame = _wire.begin(self._id, self._request, now - start, self._plans)
+            frame = _wire.begin(self._id, self._request, now - start, self._plans, away)
         except (TypeError, ValueError, AttributeError, OverflowError, struct.error) as error:
             self._word, self._error = _Word(0, "excluded"), error
             _complain(error)

@@ -30,6 +30,13 @@ T = TypeVar("T")
 P = ParamSpec("P")
 
 
+class _Thread(threading.local):
+    returned: float | None = None  # from its last `do`
+
+
+_thread = _Thread()
+
+
 class Client:
     """A process needs one. Any thread may use it, and so may the children of a fork.
 
@@ -59,7 +66,7 @@ class Client:
         """
         race: _Race[T] = _Race(request, plans)
         try:
-            race.begin(self._session)
+            race.begin(self._session, _thread.returned)
             with race:
                 value = baseline()
             if race.time_left() > 0:
@@ -70,6 +77,7 @@ class Client:
             return race.finish(value)
         finally:
             race.abandon()
+            _thread.returned = time.monotonic()
 
     def record(self, token: str | None, outcome: float, name: str | None = None) -> None:
         """Reports how the reply that carried the token turned out. It never waits for the ledger."""

@@ -15,7 +15,7 @@ from urllib.parse import urlsplit
 
 from ._types import Request
 
-BEGIN, DONE, END, CALL, SPLIT, WORK, WORKED, RETURN, LOAD, SPENT = range(1, 11)
+BEGIN, DONE, END, CALL, SPLIT, WORK, WORKED, RETURN, LOAD, SPENT, RESTED = range(1, 12)
 HOLD, RUN, RESULT, PART, REPLY, TRAIL = range(65, 71)
 SERVED_BASELINE, SERVED_PLAN, BASELINE_FAILED = range(3)
 STORE_READ, LOCAL_STAGE = range(2)
@@ -136,7 +136,7 @@ def _feature(name: str, value: float | str | None) -> bytes:
     return _name(name) + _INT.pack(_NUMBER) + _FLOAT.pack(math.nan if value is None else value)
 
 
-def begin(ident: int, r: Request, age: float, plans: Collection[str]) -> bytes:
+def begin(ident: int, r: Request, age: float, plans: Collection[str], away: float = 0.0) -> bytes:
     if not -1 < age < 86400:
         raise ValueError("ebb: Request.start must come from time.monotonic()")
     if isinstance(r.shards, (str, bytes, bytearray)):
@@ -148,6 +148,7 @@ def begin(ident: int, r: Request, age: float, plans: Collection[str]) -> bytes:
     endpoint, segment = _limited("endpoint", r.endpoint), _limited("segment", r.segment)
     names = endpoint, text(_key("user", r.user)), segment, text(_key("shard", r.shard))
     body = b"".join((numbers, *names, _names(*plans), _shards(*r.shards), hints, text(r.traceparent), features))
+    body += _INT.pack(int(away * 1e9))
     if len(body) > 1 << 20:
         raise ValueError("ebb: the Request's fields are over 1 MiB")
     return frame(BEGIN, ident, body)

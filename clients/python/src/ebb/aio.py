@@ -15,6 +15,7 @@ from ._plan import Metadata, Part, Run, Scope, current, scope_for
 from ._race import Race
 from ._ration import Ration
 from ._read import OwnRead, Read, for_baseline
+from ._rests import Rests
 from ._session import LINGER, REDIAL, SILENCE, Outage, Session
 from ._types import PlanEnded, Request, Result
 from .outcomes import AgentOutcomes
@@ -38,6 +39,7 @@ class Client:
         self._outcomes = AgentOutcomes("http://" + self._address.text)
         self._keepers: dict[asyncio.AbstractEventLoop, _Keeper] = {}
         self._rations: _Rations = PerProcess(dict)
+        self._rests = Rests()
         self._closed = False
 
     def _keeper(self) -> "_Keeper":
@@ -58,14 +60,18 @@ class Client:
         """
         race: _Race[T] = _Race(request, plans)
         try:
-            race.begin(None if self._closed else self._keeper().session_in_use())
+            session = None if self._closed else self._keeper().session_in_use()
+            race.begin(session)
             with race:
                 value = await baseline()
             while (left := race.time_left()) > 0:
                 signal = _Signal()
                 race.wake = signal.set
                 await signal.wait(left)
-            return race.finish(value)
+            result = race.finish(value)
+            if session is not None and result.reason not in ("excluded", "no_agent"):
+                self._rests.watch(session, request.endpoint)
+            return result
         finally:
             race.abandon()
 

@@ -49,11 +49,13 @@ type Service struct {
 	Plan              time.Duration
 	// Before is how long a request has its place before the rule sees it.
 	Before time.Duration
-	// After is about how long it keeps its place after its call: within half of that, or with a tail like baseline's if it has an AfterTail.
-	After     time.Duration
-	AfterTail bool
+	// After is about how long it keeps its place after its call: within half of that, or with an AfterTail like baseline's, or AfterExactly that.
+	After                   time.Duration
+	AfterTail, AfterExactly bool
 	// Contexts says that each request has one, which ends with it.
 	Contexts bool
+	// Threads says that each request is told how long its thread was away. They take turns, and start as they are needed, or all at once if Prestarted.
+	Threads, Prestarted bool
 	// Cutoff, unless zero, ends holds. Hasty is the share of callers that give up after about Timeout.
 	Cutoff, Timeout time.Duration
 	Hasty           float64
@@ -86,6 +88,8 @@ type event struct {
 type process struct {
 	Rule
 	open int
+	// idle has when each thread with no request last left a call.
+	idle []mono.Time
 }
 
 type request struct {
@@ -116,7 +120,10 @@ func (s Service) Run(seed uint64, newRule func() Rule) Outcome {
 	s.Requests = cmp.Or(s.Requests, 50000)
 	r := &run{Service: s, random: rand.New(rand.NewPCG(seed, 0)), other: rand.New(rand.NewPCG(seed, 1)), habits: rand.New(rand.NewPCG(seed, 2))}
 	for range s.Processes {
-		r.processes = append(r.processes, &process{Rule: newRule()})
+		p := &process{Rule: newRule()}
+		if r.processes = append(r.processes, p); s.Prestarted {
+			p.idle = make([]mono.Time, s.Places)
+		}
 	}
 	for i := range s.Callers {
 		r.after(time.Duration(i)*s.Stagger, r.callAgain)
@@ -170,6 +177,8 @@ func (r *run) newRequest() request {
 	}
 	if r.AfterTail {
 		q.after = tailed(r.After, r.habits)
+	} else if r.AfterExactly {
+		q.after = r.After
 	}
 	switch habit := r.habits.Float64(); {
 	case habit < r.Hasty:
@@ -221,14 +230,22 @@ func (r *run) serve(p *process, q request) {
 	if r.Contexts {
 		signs.Context = make(chan struct{})
 	}
+	if r.Threads && len(p.idle) > 0 {
+		if p.idle[0] != 0 {
+			signs.Away = max(r.now.Sub(p.idle[0]), 1)
+		}
+		p.idle = p.idle[1:]
+	}
 	seat, entered := r.enter(p, "home", signs), r.now
 	reply := func() {
-		watched := p.Leave(r.now, &seat, max(r.now.Sub(entered)-q.baseline, 0))
+		watched, left := p.Leave(r.now, &seat, max(r.now.Sub(entered)-q.baseline, 0)), r.now
 		r.after(q.after, func() {
 			if watched {
 				p.Rested(seat.Place, q.after)
 			}
-			p.open--
+			if p.open--; r.Threads {
+				p.idle = append(p.idle, left)
+			}
 			r.times = append(r.times, r.now.Sub(q.arrived))
 			if r.accept(); r.Callers > 0 {
 				r.callAgain()

@@ -10,6 +10,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** One request's part in the protocol. The agent decides; this only keeps its latest word, and the time. */
 final class Race<T> implements Session.Listener {
@@ -17,6 +18,10 @@ final class Race<T> implements Session.Listener {
   private static final int SERVED_PLAN = 1;
   private static final int BASELINE_FAILED = 2;
 
+  /** When the thread's last request ended, by System.nanoTime, or 0 if it has not. */
+  private static final ThreadLocal<AtomicLong> LAST_END = new ThreadLocal<>();
+
+  private final AtomicLong ended = new AtomicLong();
   private final Mutex mutex = new Mutex();
   private final CompletableFuture<Result<T>> reply = new CompletableFuture<>();
 
@@ -78,7 +83,7 @@ final class Race<T> implements Session.Listener {
       endpoint = request.endpoint();
       stores = request.stores();
       plans = new LinkedHashMap<>(plans); // The caller may fill its map again for the next request.
-      frame = request.begin(id, now - start, plans.keySet());
+      frame = request.begin(id, now - start, plans.keySet()).integer(away(now));
     } catch (RuntimeException badField) {
       reason = "excluded";
       error = badField;
@@ -89,6 +94,16 @@ final class Race<T> implements Session.Listener {
       session.listen(id, this);
       session.send(frame);
     }
+  }
+
+  /** Returns how long ago this thread's last request ended. One that does not wait for its requests is never away. */
+  private long away(long now) {
+    AtomicLong last = LAST_END.get();
+    LAST_END.set(ended);
+    if (last == null) {
+      return 0;
+    }
+    return last.get() == 0 ? 1 : Math.max(now - last.get(), 1);
   }
 
   private void endBaseline(T value, Throwable failure) {
@@ -257,6 +272,7 @@ final class Race<T> implements Session.Listener {
 
   private void end(int served, int tokenNumber) {
     over = true;
+    ended.set(System.nanoTime());
     stopTimer();
     if (session != null) {
       long took = (baselineEnded ? baselineEnd : System.nanoTime()) - start;

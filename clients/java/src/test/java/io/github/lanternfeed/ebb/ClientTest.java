@@ -103,6 +103,19 @@ final class ClientTest {
     send(new Frame(Frame.RUN, request).integer(7).text("heavy"));
   }
 
+  void testAThreadSaysHowLongItWasAwayFromItsLastRequest() throws Exception {
+    Duration rest = Duration.ofMillis(50);
+    baseline.complete("base");
+    await(client.run(new Request("home"), () -> baseline, Map.of()));
+    Thread.sleep(rest.toMillis());
+    await(client.run(new Request("home"), () -> baseline, Map.of()));
+    expect(Frame.BEGIN);
+    Fields begin = expect(Frame.BEGIN);
+    IntStream.range(0, 5).forEach(number -> begin.integer());
+    IntStream.range(0, 9).forEach(textOrEmptyList -> begin.text());
+    check(begin.integer() >= rest.toNanos(), true);
+  }
+
   private CompletableFuture<Result<String>> begin(Plan<String> plan) throws IOException {
     CompletableFuture<Result<String>> reply = client.run(new Request("home"), () -> baseline, Map.of("heavy", plan));
     request = expect(Frame.BEGIN).integer();
