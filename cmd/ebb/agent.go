@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -13,15 +14,19 @@ import (
 )
 
 type agentCmd struct {
-	Relays  addrList      `name:"relay" env:"EBB_RELAYS" default:"127.0.0.1:7410" placeholder:"ADDR" help:"Relays, separated by commas (default ${default})."`
-	Listen  string        `env:"EBB_AGENT" default:"127.0.0.1:7440" placeholder:"ADDR" help:"Loopback address for the application's processes (default ${default})."`
-	HTTP    string        `default:"127.0.0.1:7483" placeholder:"ADDR" help:"Address for probes, metrics and local calls (default ${default})."`
-	Drain   time.Duration `default:"25s" help:"The longest that the agent waits for its processes to end after SIGTERM, taking their last outcomes (default ${default})."`
-	MaxHeld int           `env:"EBB_MAX_HELD" placeholder:"N" help:"How many replies each process has room to hold for their plans, beyond what baseline needs. By default it holds only what is seen to be safe."`
+	Relays      addrList      `name:"relay" env:"EBB_RELAYS" default:"127.0.0.1:7410" placeholder:"ADDR" help:"Relays, separated by commas (default ${default})."`
+	Listen      string        `env:"EBB_AGENT" default:"127.0.0.1:7440" placeholder:"ADDR" help:"Loopback address for the application's processes (default ${default})."`
+	HTTP        string        `default:"127.0.0.1:7483" placeholder:"ADDR" help:"Address for probes, metrics and local calls (default ${default})."`
+	Drain       time.Duration `default:"25s" help:"The longest that the agent waits for its processes to end after SIGTERM, taking their last outcomes (default ${default})."`
+	MaxHeld     int           `env:"EBB_MAX_HELD" placeholder:"N" help:"How many replies each process has room to hold for their plans, beyond what baseline needs. By default it holds only what is seen to be safe."`
+	MaxRequests int           `default:"4096" placeholder:"N" help:"How many requests may be open at once, in all processes. Further ones get baseline at once. Each takes about 20 KB (default ${default})."`
 	securityFlags
 }
 
 func (c *agentCmd) Run(ctx context.Context, out *console) error {
+	if c.MaxRequests < 1 {
+		return badInput(errors.New("--max-requests must be at least 1"))
+	}
 	l, err := c.listen()
 	if err != nil {
 		return badInput(fmt.Errorf("--listen: %w", err))
@@ -32,7 +37,7 @@ func (c *agentCmd) Run(ctx context.Context, out *console) error {
 	s := sidecar{securityFlags: c.securityFlags, relays: c.Relays, http: c.HTTP, drainFor: c.Drain, maxHeld: c.MaxHeld, callers: "applications", listener: l}
 	return s.run(ctx, out, func(client *ebb.Client) sidecarService {
 		a := agent.New(client, slog.Default())
-		a.Traces, a.MaxHeld = traces, c.MaxHeld
+		a.Traces, a.MaxHeld, a.MaxRequests = traces, c.MaxHeld, c.MaxRequests
 		a.Cluster, _ = identity.Parse(c.Cluster) // The client has checked it.
 		return sidecarService{drain: a.Drain, serve: func(ctx context.Context) error {
 			defer a.Close()

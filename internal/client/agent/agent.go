@@ -38,22 +38,26 @@ type Agent struct {
 	Cluster identity.ID
 	// MaxHeld, if set likewise, is each process's room for held replies, as in ebb.Config.
 	MaxHeld int
+	// MaxRequests, which may be changed likewise, is how many requests may be open in all. Further ones get baseline at once.
+	MaxRequests int
 
 	client *ebb.Client
 	log    *slog.Logger
 	ctx    context.Context
 	cancel context.CancelFunc
 
-	busy     atomic.Int64              // counts sessions, and batches of outcomes that are under way
-	lastPost atomic.Pointer[time.Time] // of a sender with no session
-	scopes   sync.Map                  // of *scope, by id
-	patience patience
-	costs    planCosts
+	busy          atomic.Int64              // counts sessions, and batches of outcomes that are under way
+	open          atomic.Int64              // counts requests that have not been refused
+	toldOfRefusal atomic.Int64              // is a mono.Time
+	lastPost      atomic.Pointer[time.Time] // of a sender with no session
+	scopes        sync.Map                  // of *scope, by id
+	patience      patience
+	costs         planCosts
 }
 
 // New returns an Agent whose decisions are the client's.
 func New(client *ebb.Client, log *slog.Logger) *Agent {
-	a := &Agent{client: client, log: log}
+	a := &Agent{MaxRequests: DefaultMaxRequests, client: client, log: log}
 	a.ctx, a.cancel = context.WithCancel(context.Background())
 	return a
 }

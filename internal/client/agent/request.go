@@ -19,7 +19,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/client/room"
 )
 
-// mostRequests is how many requests one process may have open.
+// mostRequests is how many requests one process may have open, refused ones included.
 const mostRequests = 1 << 16
 
 // What an application replied with, as its last frame for a request says.
@@ -72,14 +72,18 @@ func (s *session) begin(id int64, in *reader) error {
 	switch {
 	case in.err != nil:
 		return in.err
-	case s.requests[id] != nil:
+	case s.requests[id] != nil || s.refused[id] != nil:
 		return fmt.Errorf("request %d is open already", id)
-	case len(s.requests) == mostRequests:
+	case len(s.requests)+len(s.refused) == mostRequests:
 		return fmt.Errorf("%d requests are open already", mostRequests)
 	}
 	r.visit = visit{endpoint: r.stated.Endpoint, size: (&choose.Input{Size: r.stated.Size}).Units(), start: mono.Now()}
-	s.cpu.baselineBegan(&r.visit)
 	r.seat = s.process.Room.Enter(r.visit.start, r.visit.start.Add(-age), (&choose.Input{Endpoint: r.stated.Endpoint, Exclude: r.stated.Exclude}).MeasuredAs(), signs)
+	if !s.admit() {
+		s.refuse(r)
+		return nil
+	}
+	s.cpu.baselineBegan(&r.visit)
 	r.wanted, r.abandon = context.WithCancel(s.ctx)
 	s.requests[id], s.unstarted = r, append(s.unstarted, r)
 	return nil
@@ -124,6 +128,7 @@ func (r *request) checkNames() {
 }
 
 func (r *request) serve() {
+	defer r.open.Add(-1)
 	stack.Grow()
 	remote := &client.Remote{Process: &r.process, Seat: r.seat, BaselineDone: r.baselineDone, Hold: r.announce, Settle: r.settle}
 	plans := make(ebb.Plans[struct{}], len(r.plans))
@@ -170,11 +175,15 @@ func (r *request) settle(v client.Verdict, tail time.Duration) client.Reply {
 	r.mu.Lock()
 	r.tokens = append(r.tokens, v.Token)
 	r.mu.Unlock()
-	endpoint, e := r.stated.Endpoint, v.Explanation
-	r.send(newFrame(resultFrame, r.id).duration(r.patience.of(mono.Now(), endpoint)).text(endpoint).text(v.Ending.String()).text(v.Plan).error(cmp.Or(r.badField, v.Err)).text(v.Token).
-		duration(e.Cutoff).duration(e.Queued).float(e.Chance).text(e.Hosts).text(v.Version))
+	r.sendResult(v.Ending.String(), v)
 	<-r.wanted.Done()
 	return r.lastReply()
+}
+
+func (r *request) sendResult(reason string, v client.Verdict) {
+	endpoint, e := r.stated.Endpoint, v.Explanation
+	r.send(newFrame(resultFrame, r.id).duration(r.patience.of(mono.Now(), endpoint)).text(endpoint).text(reason).text(v.Plan).error(cmp.Or(r.badField, v.Err)).text(v.Token).
+		duration(e.Cutoff).duration(e.Queued).float(e.Chance).text(e.Hosts).text(v.Version))
 }
 
 func (r *request) lastReply() client.Reply {
@@ -198,6 +207,10 @@ func (s *session) finish(id int64, in *reader) {
 	reply := client.Reply{Enhanced: served == servedPlan, BaselineFailed: served == baselineFailed, Took: in.duration(), Held: in.duration()}
 	if reply.Reads.Stores = list(in, in.text); len(in.rest) > 0 { // A client of 0.4 says no more.
 		reply.Reads.Trips, reply.Reads.Quickest = int(in.int()), list(in, in.duration)
+	}
+	if seat := s.refused[id]; seat != nil {
+		delete(s.refused, id)
+		s.process.Room.Leave(mono.Now(), seat, 0)
 	}
 	if r == nil || in.err != nil {
 		return

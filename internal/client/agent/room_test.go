@@ -12,7 +12,7 @@ import (
 )
 
 // deciding connects to an agent that gives every request a plan, and passes on what each decision was told.
-func deciding(t *testing.T, maxHeld int) (app, <-chan choose.Input) {
+func deciding(t *testing.T, maxHeld int, changes ...func(*Agent)) (app, <-chan choose.Input) {
 	told := make(chan choose.Input, 1)
 	sdk := must(ebb.New(ebb.Config{Script: script.Script{Stub: &script.Stub{Ending: choose.Enhanced}, Decide: func(in *choose.Input) choose.Decision {
 		told <- *in
@@ -20,6 +20,9 @@ func deciding(t *testing.T, maxHeld int) (app, <-chan choose.Input) {
 	}}}))
 	a, port := New(sdk, slog.Default()), must(Listen("127.0.0.1:0"))
 	a.MaxHeld = maxHeld
+	for _, change := range changes {
+		change(a)
+	}
 	server := &httptest.Server{Config: a.Server(port), Listener: port}
 	server.Start()
 	t.Cleanup(func() { a.Close(); server.Close(); sdk.Close() })
@@ -60,6 +63,33 @@ func TestWorkThatAProcessDoesAfterItsCallsIsPassedOn(t *testing.T) {
 	if in := <-told; in.RestSpread != time.Second/2 {
 		t.Errorf("it is said to vary by %v", in.RestSpread)
 	}
+}
+
+func TestRequestsPastTheLimitAreRefusedAtOnceUntilOthersEnd(t *testing.T) {
+	var agent *Agent
+	a, told := deciding(t, 0, func(a *Agent) { agent, a.MaxRequests = a, 1 })
+	a.plan(1)
+	<-told
+	a.send(begin(2))
+	a.wantResult("no_agent")
+	awaitNoneOpen := func() {
+		for began := time.Now(); agent.open.Load() != 0; time.Sleep(time.Millisecond) {
+			if time.Since(began) > longEnough {
+				t.Fatalf("%d requests are still counted", agent.open.Load())
+			}
+		}
+	}
+	a.send(end(2, servedBaseline), end(1, servedBaseline))
+	awaitNoneOpen()
+	a.send(begin(2))
+	a.skipTo(holdFrame)
+	<-told
+	a.send(end(2, servedBaseline))
+	awaitNoneOpen()
+	a.send(begin(3), begin(3)) // which ends the session before the first has started
+	for _, _, err := a.frames.Receive(); err == nil; _, _, err = a.frames.Receive() {
+	}
+	awaitNoneOpen()
 }
 
 func TestAProcessHoldsAsManyRepliesAsTheAgentIsTold(t *testing.T) {

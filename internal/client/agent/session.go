@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/base/wait"
 	"github.com/lanternfeed/ebb/internal/client"
+	"github.com/lanternfeed/ebb/internal/client/room"
 	"github.com/lanternfeed/ebb/internal/wire/link"
 )
 
@@ -27,6 +28,7 @@ type session struct {
 	// These belong to the goroutine that reads.
 	requests  map[int64]*request
 	unstarted []*request
+	refused   map[int64]*room.Seat
 	works     map[int64]*work
 
 	toldOfBadField sync.Once
@@ -38,7 +40,7 @@ type session struct {
 }
 
 func newSession(a *Agent, conn net.Conn) *session {
-	s := &session{Agent: a, conn: conn, cpu: newInterpreter(&a.costs), requests: map[int64]*request{}, works: map[int64]*work{}, wake: wait.NewSignal()}
+	s := &session{Agent: a, conn: conn, cpu: newInterpreter(&a.costs), requests: map[int64]*request{}, refused: map[int64]*room.Seat{}, works: map[int64]*work{}, wake: wait.NewSignal()}
 	s.process.Room.SetMaxHeld(a.MaxHeld)
 	s.ctx, s.end = context.WithCancel(a.ctx)
 	return s
@@ -47,6 +49,7 @@ func newSession(a *Agent, conn net.Conn) *session {
 // run returns nil when the connection ends, and an error for a frame that breaks the protocol.
 func (s *session) run() error {
 	defer s.end()
+	defer func() { s.open.Add(-int64(len(s.unstarted))) }()
 	context.AfterFunc(s.ctx, func() { s.conn.Close() })
 	go s.write()
 	for in := link.New(s.conn, maxFrame); ; {
