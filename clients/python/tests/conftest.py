@@ -13,8 +13,12 @@ from ebb import _wire
 
 PATIENCE = 20  # It only ends a test that has failed.
 SCOPE = 77
-# A test's machine may be as slow as a disk that hangs.
-PATIENT = f"from ebb.outcomes import _spool; _spool._USUAL_WAIT = _spool._LONGEST_WAIT = {PATIENCE}; "
+# A test's machine may be as slow as a disk or an agent that hangs. This begins the code of a test's process.
+PATIENT = (
+    "import ebb; from ebb.outcomes import _sender, _spool; "
+    f"_spool._USUAL_WAIT = _spool._LONGEST_WAIT = _sender._DISK_WITHIN = {PATIENCE}; "
+    f"ebb._session.SILENCE = ebb._threads.SILENCE = ebb.aio.SILENCE = {PATIENCE}; "
+)
 
 
 class Agent:
@@ -77,7 +81,9 @@ def spool(tmp_path, monkeypatch, temporary):
 
 
 @pytest.fixture
-def agent():
+def agent(monkeypatch):
+    for module in ebb._session, ebb._threads, ebb.aio:
+        monkeypatch.setattr(module, "SILENCE", PATIENCE)
     agent = Agent()
     yield agent
     for each in agent.sockets:

@@ -57,8 +57,10 @@ def test_a_frozen_agent_holds_no_reply_past_its_limit_and_the_plan_stops(agent, 
         while True:
             ebb.pause()
 
-    began, result = time.monotonic(), meanwhile(do, client, endless)
+    began, frozen = time.monotonic(), threading.Event()
+    result = meanwhile(do, client, endless, lambda: frozen.wait(PATIENCE) and "base")
     agent.send(_wire.TRAIL, agent.start_plan(**limit), 5, "a,b")
+    frozen.set()
     assert result.result().explanation[-2:] == (5e-9, ("a", "b"))
     assert result.result() == ebb.Result("base", "late", "heavy", "held token")
     assert 0.3 <= time.monotonic() - began < PATIENCE / 2
@@ -732,10 +734,21 @@ def test_a_read_that_would_block_the_loop_fails_its_plan(agent, meanwhile):
     assert returned.integer() == 1 and "ebb.aio.read" in returned.text()
 
 
+class CpuClock(threading.local):
+    nanoseconds = 0
+
+
+CPU = CpuClock()
+
+
+@pytest.fixture
+def scripted_cpu(monkeypatch):
+    """Has each thread's CPU time pass only in `compute`."""
+    monkeypatch.setattr(time, "thread_time_ns", lambda: CPU.nanoseconds)
+
+
 def compute(milliseconds):
-    until = time.thread_time() + milliseconds / 1000
-    while time.thread_time() < until:
-        pass
+    CPU.nanoseconds += milliseconds * 1_000_000
 
 
 async def in_turns(milliseconds):
@@ -745,6 +758,7 @@ async def in_turns(milliseconds):
 
 
 @pytest.mark.parametrize("cancelled", [False, True])
+@pytest.mark.usefixtures("scripted_cpu")
 def test_a_plan_is_charged_for_its_own_task_however_it_ends(agent, meanwhile, cancelled):
     async def plan():
         with ebb.local("here"):
@@ -753,9 +767,10 @@ def test_a_plan_is_charged_for_its_own_task_however_it_ends(agent, meanwhile, ca
                 raise asyncio.CancelledError
 
     run_under_asyncio(agent, meanwhile, plan, lambda: asyncio.gather(*(in_turns(20) for _ in range(10))))
-    assert 20e6 <= agent.spent < 50e6
+    assert agent.spent == 20e6
 
 
+@pytest.mark.usefixtures("scripted_cpu")
 def test_a_plan_is_charged_for_its_tasks_and_threads_and_not_for_baseline(agent, meanwhile):
     def stage():
         with ebb.local("here"):
@@ -765,15 +780,16 @@ def test_a_plan_is_charged_for_its_tasks_and_threads_and_not_for_baseline(agent,
         await asyncio.gather(in_turns(10), in_turns(10), asyncio.to_thread(stage))
 
     run_under_asyncio(agent, meanwhile, plan, lambda: asyncio.gather(*(in_turns(20) for _ in range(10))))
-    assert 30e6 <= agent.spent < 60e6
+    assert agent.spent == 30e6
 
 
+@pytest.mark.usefixtures("scripted_cpu")
 def test_a_plan_is_charged_for_its_own_thread(agent, client, meanwhile):
     meanwhile(do, client, lambda: compute(20), lambda: compute(100))
     request = agent.start_plan()
     agent.expect(_wire.RETURN)
     agent.result(request, "failed")
-    assert 20e6 <= agent.spent < 50e6
+    assert agent.spent == 20e6
 
 
 class Unprintable(Exception):
@@ -984,7 +1000,12 @@ def test_the_connecting_task_ends_at_whatever_moment_it_is_cancelled(agent, monk
 
 
 def test_asyncio_gives_up_a_connection_that_is_never_welcomed(agent, meanwhile, monkeypatch):
-    monkeypatch.setattr(ebb.aio, "SILENCE", 0.5)
+    def connect(keeper):
+        monkeypatch.setattr(ebb.aio, "SILENCE", next(silences, PATIENCE))
+        return connect_once(keeper)
+
+    silences, connect_once = iter([0.01]), ebb.aio._Keeper._connect
+    monkeypatch.setattr(ebb.aio._Keeper, "_connect", connect)
     meanwhile(lambda: (agent.sockets.append(agent.listener.accept()[0]), agent.accept()))
     assert asyncio.run(ebb.aio.Client(agent.address).wait_for_agent(PATIENCE))
 

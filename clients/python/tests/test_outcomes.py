@@ -320,7 +320,7 @@ def test_an_exit_waits_for_no_agent_and_leaves_its_outcomes_with_a_frozen_one(ag
     if state == "dead":
         agent.listener.close()
     code = "import ebb, sys; ebb.outcomes._sender._GATHER = 60; ebb.aio.Client(sys.argv[1]).record('last', 1)"
-    subprocess.run([sys.executable, "-c", code, agent.address], check=True, timeout=Outcomes._AFTER_EXIT)
+    subprocess.run([sys.executable, "-c", PATIENT + code, agent.address], check=True, timeout=Outcomes._AFTER_EXIT)
     if state == "frozen":
         with agent.listener.accept()[0] as conn, conn.makefile("rb") as sent:
             assert b'"last"' in sent.read()
@@ -330,7 +330,7 @@ def test_an_exit_waits_for_no_agent_and_leaves_its_outcomes_with_a_frozen_one(ag
 def test_an_agent_that_restarts_gets_the_outcomes_of_a_process_that_ended_meanwhile(spool, connect):
     with Ledger(("127.0.0.1", 0), Handler, bind_and_activate=False) as agent:
         agent.server_bind()
-        start = f"import asyncio, ebb, sys; at = '127.0.0.1:{agent.server_port}'; "
+        start = f"{PATIENT}import asyncio, sys; at = '127.0.0.1:{agent.server_port}'; "
         subprocess.run([sys.executable, "-c", start + "ebb.aio.Client(at).record('last', 1)"], check=True)
         agent.server_activate()
         threading.Thread(target=agent.serve_forever, args=(0.01,)).start()
@@ -343,7 +343,7 @@ def test_an_agent_that_restarts_gets_the_outcomes_of_a_process_that_ended_meanwh
 def test_an_exit_sends_a_backlog_for_as_long_as_the_ledger_takes_it(ledger, spool):
     code = f"""if True:
         import ebb, sys
-        ebb.outcomes._sender._STALL = ebb.outcomes._sender._BACKLOG_AT_EXIT = {PATIENCE}
+        ebb.outcomes._sender._STALL = ebb.outcomes._sender._BACKLOG_AT_EXIT = {10 * PATIENCE}
         ebb.outcomes._sender._GATHER = ebb.outcomes._sender._EARN_A_BATCH = 100_000
         ebb.outcomes._spool._MOST_CREDIT = 0
         client = ebb.aio.Client(sys.argv[1])
@@ -356,7 +356,7 @@ def test_an_exit_sends_a_backlog_for_as_long_as_the_ledger_takes_it(ledger, spoo
 
 def test_an_exit_posts_what_waits_behind_an_unanswered_batch(agent):
     code = "import ebb, sys; c = ebb.aio.Client(sys.argv[1]); c.record('first', 1); input(); c.record('last', 1)"
-    with subprocess.Popen([sys.executable, "-c", code, agent.address], stdin=subprocess.PIPE) as process:
+    with subprocess.Popen([sys.executable, "-c", PATIENT + code, agent.address], stdin=subprocess.PIPE) as process:
         agent.sockets.append(agent.listener.accept()[0])
         process.communicate(b"\n")
     with agent.listener.accept()[0] as conn, conn.makefile("rb") as sent:

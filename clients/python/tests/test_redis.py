@@ -8,7 +8,6 @@ import socket
 import subprocess
 import tempfile
 import threading
-import time
 
 import pytest
 import redis
@@ -136,14 +135,20 @@ def test_a_subscription_fails_a_plan_that_catches_the_error(agent, client, meanw
         assert f.integer() == 1 and "pubsub" in f.text() and result.result().value
 
 
+def end_the_plan():
+    """Does what the cutoff would, if a plan is running."""
+    if scope := ebb._plan.current.get():
+        scope.run.cancel()
+
+
 def test_a_command_whose_plan_ends_in_the_handshake_is_not_sent(agent, client, meanwhile, options):
     def handshake(connection):
-        time.sleep(ebb.time_left() or 0)
+        end_the_plan()
         connection.on_connect()
 
     with ebb.redis.store("features", lambda: redis.Redis(**options, redis_connect_func=handshake)) as store:
         meanwhile(client.do, ebb.Request(), str, {"heavy": lambda: for_plans(store).set("sent", 1)})
-        agent.start_plan(cutoff=0.2)
+        agent.start_plan()
         agent.expect(_wire.RETURN)
         assert store.get("sent") is None
 
@@ -172,10 +177,10 @@ def test_a_cluster_is_sent_nothing_after_a_plans_end(agent, client, meanwhile, c
     connect = redis.Connection.connect
     with ebb.redis.store("features", lambda: redis.RedisCluster(**cluster)) as store:
         store.delete("sent")
-        monkeypatch.setattr(redis.Connection, "connect", lambda c: (time.sleep(ebb.time_left() or 0), connect(c)))
-        for cutoff, want in (0.2, None), (PATIENCE, b"1"):  # The second plan needs the first one's connection.
+        monkeypatch.setattr(redis.Connection, "connect", lambda c: (end_the_plan(), connect(c)))
+        for want in None, b"1":  # The second plan needs the first one's connection.
             meanwhile(client.do, ebb.Request(), str, {"heavy": lambda: WRITES[write](for_plans(store))})
-            request = agent.start_plan(cutoff=cutoff)
+            request = agent.start_plan()
             agent.expect(_wire.RETURN)
             agent.result(request, "late", patience=PATIENCE)
             monkeypatch.undo()
@@ -184,16 +189,17 @@ def test_a_cluster_is_sent_nothing_after_a_plans_end(agent, client, meanwhile, c
 
 @pytest.mark.parametrize("write", WRITES)
 def test_a_cluster_is_sent_nothing_after_an_asyncio_plans_end(agent, meanwhile, cluster, monkeypatch, write):
-    store = ebb.redis.store("features", lambda: redis.asyncio.RedisCluster(**cluster))
+    store, ending = ebb.redis.store("features", lambda: redis.asyncio.RedisCluster(**cluster)), []
 
     async def reconnect_slowly(_, connection):
-        if 0 < (ebb.time_left() or 0) < 1:
+        if ebb.time_left() and ending[-1]:
             await connection.disconnect()
-            await asyncio.sleep(ebb.time_left())
+            end_the_plan()
 
-    async def attempt(client, cutoff):
+    async def attempt(client, ends):
+        ending.append(ends)
         await store.delete("sent")
-        played = meanwhile(lambda: (r := agent.start_plan(cutoff), agent.expect(_wire.RETURN), agent.result(r, "late")))
+        played = meanwhile(lambda: (r := agent.start_plan(), agent.expect(_wire.RETURN), agent.result(r, "late")))
         plans = {"heavy": lambda: WRITES[write](for_plans(store))}
         await client.do(ebb.Request(), lambda: asyncio.wrap_future(played), plans)
         return await store.get("sent")
@@ -202,7 +208,7 @@ def test_a_cluster_is_sent_nothing_after_an_asyncio_plans_end(agent, meanwhile, 
         async with ebb.aio.Client(agent.address) as client, store:
             await asyncio.to_thread(agent.accept)
             await client.wait_for_agent(PATIENCE)
-            return [await attempt(client, cutoff) for cutoff in (PATIENCE, 0.2, PATIENCE)]
+            return [await attempt(client, ends) for ends in (False, True, False)]
 
     monkeypatch.setattr(redis.asyncio.cluster.ClusterNode, "disconnect_if_needed", reconnect_slowly)
     assert asyncio.run(main()) == [b"1", None, b"1"]

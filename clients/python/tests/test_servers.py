@@ -108,19 +108,18 @@ def test_under_gevent_a_plan_is_not_charged_for_what_runs_while_it_waits(agent):
         import ebb, sys, threading, time
         began, may_end = threading.Event(), threading.Event()
 
-        def compute(seconds):
-            until = time.thread_time() + seconds
-            while time.thread_time() < until:
-                pass
+        computed = []  # All greenlets share their thread's clock.
+        time.thread_time_ns, compute = lambda: sum(computed) * 1_000_000, computed.append
+        ebb._session.SILENCE = ebb._threads.SILENCE = 20
 
         with ebb.Client(sys.argv[1]) as client:
             client.wait_for_agent(20)
-            plan = lambda: (compute(0.02), began.set(), may_end.wait())
-            client.do(ebb.Request(), lambda: (began.wait(20), compute(0.2), may_end.set()), {"heavy": plan})
+            plan = lambda: (compute(20), began.set(), may_end.wait())
+            client.do(ebb.Request(), lambda: (began.wait(20), compute(200), may_end.set()), {"heavy": plan})
     """
     with subprocess.Popen([sys.executable, "-c", code, agent.address]):
         agent.accept()
         request = agent.start_plan()
         agent.expect(_wire.RETURN)
         agent.result(request, "failed")
-    assert 20e6 <= agent.spent < 100e6
+    assert agent.spent == 20e6

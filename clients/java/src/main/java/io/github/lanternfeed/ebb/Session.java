@@ -28,8 +28,8 @@ final class Session {
     void lose();
   }
 
-  /** An agent that has not answered for so long is given up. */
-  private static final int SILENCE_MILLIS = 2000;
+  /** An agent that has not answered for so long is given up. Only tests change it. */
+  private static volatile int silenceMillis = 2000;
   private static final long LOAD_EVERY = TimeUnit.MILLISECONDS.toNanos(50);
   private static final String GREETING =
       "GET /v1/session HTTP/1.1\r\nHost: localhost\r\nConnection: Upgrade\r\nUpgrade: ebb/1\r\n\r\n";
@@ -72,9 +72,9 @@ final class Session {
   /** Connects, and acts on the agent's frames until the connection ends. */
   void serve(Runnable onConnected) throws IOException {
     try {
-      socket.connect(agent.address(), SILENCE_MILLIS);
+      socket.connect(agent.address(), silenceMillis);
       socket.setTcpNoDelay(true);
-      socket.setSoTimeout(SILENCE_MILLIS);
+      socket.setSoTimeout(silenceMillis);
       socket.getOutputStream().write(GREETING.getBytes(StandardCharsets.US_ASCII));
       DataInputStream in = new DataInputStream(new BufferedInputStream(socket.getInputStream(), 1 << 16));
       awaitWelcome(in);
@@ -168,7 +168,7 @@ final class Session {
   /** Notes that a request begins, and returns whether the agent is worth telling. */
   boolean isResponsive(long now) {
     long since = unansweredSince.compareAndExchange(0, now);
-    if (since != 0 && now - since > TimeUnit.MILLISECONDS.toNanos(SILENCE_MILLIS)) {
+    if (since != 0 && now - since > TimeUnit.MILLISECONDS.toNanos(silenceMillis)) {
       end();
     }
     return alive;

@@ -28,9 +28,9 @@ final class Spool {
   /** A line to write. An empty one asks for the file to be brought up to date. */
   private record Note(String line, CountDownLatch written) {}
 
-  /** A sound disk takes a write in this time. */
-  private static final long USUAL_WAIT = TimeUnit.MILLISECONDS.toNanos(1);
-  private static final long LONGEST_WAIT = TimeUnit.MILLISECONDS.toNanos(50);
+  /** A sound disk takes a write in this time. Only tests change these two. */
+  private static volatile long usualWait = TimeUnit.MILLISECONDS.toNanos(1);
+  private static volatile long longestWait = TimeUnit.MILLISECONDS.toNanos(50);
   /** All waits beyond the usual share this much, which returns at a thousandth of the time that passes. */
   private static final long MOST_CREDIT = TimeUnit.MILLISECONDS.toNanos(100);
   private static final int TIME_PER_CREDIT = 1000;
@@ -69,12 +69,12 @@ final class Spool {
     if (allowed <= 0 || overdue.getCount() > 0) {
       return;
     }
-    if (!await(written, LONGEST_WAIT)) {
+    if (!await(written, longestWait)) {
       overdue = written;
     }
-    long waited = Math.min(System.nanoTime() - began, LONGEST_WAIT);
+    long waited = Math.min(System.nanoTime() - began, longestWait);
     credited = began;
-    credit = allowed - Math.max(waited - USUAL_WAIT, 0);
+    credit = allowed - Math.max(waited - usualWait, 0);
   }
 
   /** Brings the file up to date, and returns it if it has all that waits. */

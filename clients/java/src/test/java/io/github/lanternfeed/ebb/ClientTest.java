@@ -4,6 +4,7 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -49,13 +50,40 @@ final class ClientTest {
     check(client.awaitAgent(PATIENCE), true);
   }
 
+  /** Changes one of the client's limits, since a test's machine may be as slow as a disk or an agent that hangs. */
+  private static void setLimit(Class<?> owner, String name, Object value) throws ReflectiveOperationException {
+    Field field = owner.getDeclaredField(name);
+    field.setAccessible(true);
+    field.set(null, value);
+  }
+
+  /** Runs code in a shutdown hook, once the client's own has ended. */
+  static void afterTheClientsHook(EbbClient client, Runnable code) throws ReflectiveOperationException {
+    Thread clients = (Thread) fieldOf(fieldOf(client, "outcomes"), "atExit");
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+      while (clients.getState() != Thread.State.TERMINATED) {
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));
+      }
+      code.run();
+    }));
+  }
+
+  private static Object fieldOf(Object owner, String name) throws ReflectiveOperationException {
+    Field field = owner.getClass().getDeclaredField(name);
+    field.setAccessible(true);
+    return field.get(owner);
+  }
+
   public static void main(String[] args) throws Exception {
     if (args.length > 0) {
+      setLimit(Spool.class, "usualWait", PATIENCE.toNanos());
+      setLimit(Spool.class, "longestWait", PATIENCE.toNanos());
       recordAndExit(args[0]);
       return;
     }
     for (Method method : ClientTest.class.getDeclaredMethods()) {
       if (method.getName().startsWith("test")) {
+        setLimit(Session.class, "silenceMillis", (int) PATIENCE.toMillis());
         ClientTest test = new ClientTest();
         method.invoke(test);
         test.client.close();
@@ -157,8 +185,17 @@ final class ClientTest {
   }
 
   void testAFrozenAgentHoldsNoReplyPastItsCutoff() throws Exception {
-    checkReply(held(Duration.ofSeconds(1), Duration.ZERO), "base", "late", "held");
-    expect(Frame.RETURN);
+    CompletableFuture<Result<String>> reply = begin(ClientTest::call);
+    startPlan(Duration.ofSeconds(1), Duration.ZERO);
+    int first;
+    do { // On a slow machine the cutoff passes before the plan has called.
+      first = new Fields(frames).kind();
+    } while (first != Frame.CALL && first != Frame.RETURN);
+    baseline.complete("base");
+    checkReply(reply, "base", "late", "held");
+    if (first == Frame.CALL) {
+      expect(Frame.RETURN);
+    }
   }
 
   void testAFrozenAgentHoldsNoJoinPastTheCutoffWhileBaselineRuns() throws Exception {
@@ -198,8 +235,13 @@ final class ClientTest {
   }
 
   void testALateResultNamesTheHostsThatHadAnswered() throws Exception {
-    CompletableFuture<Result<String>> reply = held(Duration.ofSeconds(1), Duration.ZERO);
+    CompletableFuture<Result<String>> reply = begin(scope -> call(scope) + call(scope));
+    startPlan(Duration.ofHours(1), Duration.ofMillis(10));
+    long first = expect(Frame.CALL).integer();
     send(new Frame(Frame.TRAIL, request).integer(5).text("a,b"));
+    send(new Frame(Frame.REPLY, first).integer(0).text("").bytes(EMPTY));
+    expect(Frame.CALL);
+    baseline.complete("base");
     Explanation why = await(reply).explanation();
     check(List.of(why.queued().toNanos(), why.hosts()), List.of(5L, List.of("a", "b")));
   }
@@ -234,6 +276,7 @@ final class ClientTest {
   }
 
   void testAnAgentThatReadsNothingBlocksNoRequestAndIsGivenUp() throws Exception {
+    setLimit(Session.class, "silenceMillis", 2000);
     baseline.complete("base");
     FutureTask<Socket> redial = new FutureTask<>(listener::accept);
     new Thread(redial).start();
@@ -393,13 +436,10 @@ final class ClientTest {
     }
   }
 
-  private static void recordAndExit(String agent) {
+  private static void recordAndExit(String agent) throws ReflectiveOperationException {
     EbbClient recorder = new EbbClient(agent);
     recorder.record("early", 1);
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> {
-      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1200));
-      recorder.record("last", 1);
-    }));
+    afterTheClientsHook(recorder, () -> recorder.record("last", 1));
   }
 
   void testOutcomesOutliveAProcessThatEndsWithNoAgent() throws Exception {

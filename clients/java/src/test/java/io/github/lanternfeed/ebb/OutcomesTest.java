@@ -26,7 +26,6 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -234,7 +233,7 @@ final class OutcomesTest {
     Files.createDirectories(folder.resolve(old));
     String agent = startLedger();
     for (String setting : List.of("HOME", "EBB_SPOOL")) {
-      leave(old + "/1-a.outcomes", one(setting));
+      leave(old + "/" + setting.length() + "-a.outcomes", one(setting));
       outcomes = new Outcomes(new Agent(agent), defaults(Map.of(setting, folder.resolve("new").toString())));
       expect(one(setting));
       outcomes.close();
@@ -437,13 +436,12 @@ final class OutcomesTest {
 
   /** A service whose shutdown hook outlasts the client's. */
   static final class Draining {
-    public static void main(String[] args) {
+    public static void main(String[] args) throws ReflectiveOperationException {
       EbbClient client = new EbbClient(args[0]);
-      Runtime.getRuntime().addShutdownHook(new Thread(() -> {
-        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(300));
+      ClientTest.afterTheClientsHook(client, () -> {
         client.record("drained", 1);
         client.close();
-      }));
+      });
     }
   }
 
