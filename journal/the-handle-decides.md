@@ -17,6 +17,8 @@ A review by a model counted 35 bugs in these 1,632 lines. Seven were still open,
 
 The design of 0.5 is whole at commit b21539d9. The adapters went from 953 lines to 366 in Go, and from 679 to 439 in Python. About 150 came back as `client.Store`, which gRPC and HTTP share.
 
+A command now makes 3 allocations on baseline's client and 5 on the plans', where it made 4 and 9. Its time in the hooks was 0.5 to 0.8 µs and 1.8 to 2.9 µs, against 0.9 to 1.0 and 2.0 to 2.9. That is `go test ./ebbredis -run '^$' -bench ACommand -benchmem`, three times alternately on a machine too busy to tell the plans' times apart.
+
 ## Details that were not obvious
 
 - **Failing the plan cancels its context, which would refuse the call after all.** So the call gets a context that keeps the caller's own timeout, and otherwise ends a second after the cutoff. With no end at all, one hung server would keep every plan from starting. Python puts off the plan's cancellation instead.
