@@ -13,7 +13,7 @@ A review by a model counted 35 bugs in these 1,632 lines. Seven were still open,
 | Keep guessing, and send every shared scan and pipeline to baseline's client | Not built. It mends the wrong answer, and adds to another open bug: those calls can use up baseline's pool. |
 | Two clients, and refuse a plan on baseline's | Not built. A program written for 0.5 would then fail the baselines that share its fills. |
 | Two clients, and serve a plan that uses baseline's | Not built. Its reads would take no turns, and the mistake would pass a unit test. |
-| **Two clients. A plan's call on baseline's is made, fails the plan, and is rationed** | Chosen. A program that has not been changed loses that plan, and no request. |
+| **Two clients. A plan's call on baseline's is made, fails the plan, and is rationed** | Chosen. A program that has not been changed loses that plan. It loses requests only if baseline's pool has no connection to spare: 7 of 8,464 did with a pool of one, and none once the plan called its own client. |
 
 The design of 0.5 is whole at commit b21539d9. The adapters went from 953 lines to 366 in Go, and from 679 to 439 in Python. About 150 came back as `client.Store`, which gRPC and HTTP share.
 
