@@ -19,14 +19,18 @@ type machine struct {
 	cores   map[int]pod.Time
 	threads map[string]threadTime
 	process time.Duration
+	at      time.Time
 }
 
 type threadTime struct{ ran, waited time.Duration }
 
+// mostCores is the size of an affinity mask.
+const mostCores = 1024
+
 // read returns what has happened since the last call. own tells the cores that the process may run on, and process is its CPU time so far.
 func (m *machine) read(root fs.FS, own func(core int) bool, process time.Duration) (iv pod.Interval) {
 	before := *m
-	*m = machine{readCores(root, own), readThreads(root), process}
+	*m = machine{readCores(root), readThreads(root), process, time.Now()}
 	ours := map[int]float64{}
 	for dir, now := range m.threads {
 		if then := before.threads[dir]; now.ran > then.ran {
@@ -34,16 +38,34 @@ func (m *machine) read(root fs.FS, own func(core int) bool, process time.Duratio
 			iv.Waited += (now.waited - then.waited).Seconds()
 		}
 	}
+	iv.Process = (process - before.process).Seconds()
+	view := m.isView(own)
+	if view && len(m.cores) != len(before.cores) { // Its counts have been dealt out anew.
+		return iv
+	}
 	for core, now := range m.cores {
-		if then, known := before.cores[core]; known {
+		if then, known := before.cores[core]; known && (view || own(core)) {
 			iv.Cores = append(iv.Cores, pod.Core{Time: now.Add(then, -1), Ours: ours[core]})
 		}
 	}
-	iv.Process = (process - before.process).Seconds()
+	if view {
+		return iv.OfView(m.at.Sub(before.at).Seconds())
+	}
 	return iv
 }
 
-func readCores(root fs.FS, own func(core int) bool) map[int]pod.Time {
+// isView reports whether the cores that were read are a container's own, as LXCFS shows them: numbered from 0, and
+// perhaps only as many as its quota. A machine lists every core that the process may run on.
+func (m *machine) isView(own func(core int) bool) bool {
+	for core := range mostCores {
+		if _, listed := m.cores[core]; own(core) && !listed {
+			return true
+		}
+	}
+	return false
+}
+
+func readCores(root fs.FS) map[int]pod.Time {
 	const tick = 0.01
 	f, err := root.Open("proc/stat")
 	if err != nil {
@@ -54,7 +76,7 @@ func readCores(root fs.FS, own func(core int) bool) map[int]pod.Time {
 	for lines := bufio.NewScanner(f); lines.Scan() && strings.HasPrefix(lines.Text(), "cpu"); {
 		name, counts, _ := strings.Cut(lines.Text()[len("cpu"):], " ")
 		core, err := strconv.Atoi(name)
-		if err != nil || !own(core) {
+		if err != nil {
 			continue
 		}
 		var user, nice, system, idle, iowait, irq, softirq, steal float64

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 	"testing/fstest"
+	"testing/synctest"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
@@ -28,7 +29,7 @@ func TestOnlyTheProcesssOwnCoresAndThreadsAreCounted(t *testing.T) {
 		}
 	}
 	var m machine
-	own := func(core int) bool { return core != 0 }
+	own := func(core int) bool { return core == 10 }
 	if first := m.read(after(1), own, time.Second); len(first.Cores) > 0 {
 		t.Errorf("the first reading is %+v", first)
 	}
@@ -80,7 +81,8 @@ func TestAPodThatRequestsUnderOneCPUDoesNoExtraWorkWhateverItsLimit(t *testing.T
 		forExtraWork        int
 	}{
 		{"half a CPU, by an older runtime", "20", "400000", 0},
-		{"half a CPU, by a newer one", "59", "400000", 0},
+		{"a quarter, by a newer one", "35", "400000", 0},
+		{"half a CPU, by a newer one, with a limit that rules out 1.5", "59", "100000", 0},
 		{"one CPU", "100", "400000", 3},
 		{"no request", "1", "400000", 3},
 		{"all of 1.5 CPUs, which has the weight of a half", "59", "150000", 1},
@@ -130,5 +132,39 @@ func BenchmarkReadMachine(b *testing.B) {
 	var m machine
 	for b.Loop() {
 		m.read(os.DirFS("/"), ownCores(), owncpu.Used())
+	}
+}
+
+// LXCFS numbers a container's cores from 0, and may list only as many as its quota.
+func TestAContainersOwnViewOfItsCoresIsReadWhole(t *testing.T) {
+	view := func(s, cores, idle int) fstest.MapFS {
+		text := "cpu  9 9 9 9 9 9 9 9\n"
+		for core := range cores {
+			text += fmt.Sprintf("cpu%d %d 0 0 %d 0 0 0 %d\n", core, 60*s, 1000+idle*s, 20*s)
+		}
+		return fstest.MapFS{"proc/stat": {Data: []byte(text)}}
+	}
+	for name, own := range map[string]func(int) bool{
+		"cores 8 to 11": func(core int) bool { return core >= 8 && core < 12 },
+		"cores 2 to 5":  func(core int) bool { return core >= 2 && core < 6 },
+		"a quota of 4":  func(core int) bool { return core < 64 },
+	} {
+		for _, idle := range []int{20, 0, -5} { // Its idle time can stand still, or go back.
+			synctest.Test(t, func(t *testing.T) {
+				var m machine
+				m.read(view(1, 4, idle), own, 0)
+				time.Sleep(time.Second)
+				iv := m.read(view(2, 4, idle), own, 2400*time.Millisecond)
+				if all, half := iv.Own(4), iv.Own(2); fmt.Sprintf("%.1f %.1f %.2f", all.All, all.Idle, all.StolenShare()) != "4.0 0.8 0.20" || half.StolenShare() < 0.2 {
+					t.Errorf("%s, with idle time of %d: %+v, and %+v on two cores", name, idle, all, half)
+				}
+				if reset := m.read(view(0, 4, idle), own, 0); len(reset.Cores) > 0 {
+					t.Errorf("%s: counts that were reset read as %+v", name, reset)
+				}
+				if resized := m.read(view(9, 2, idle), own, 0); len(resized.Cores) > 0 {
+					t.Errorf("%s: counts that were dealt out anew read as %+v", name, resized)
+				}
+			})
+		}
 	}
 }

@@ -1,7 +1,9 @@
 package gate
 
 import (
+	"fmt"
 	"log/slog"
+	"math"
 	"os"
 	"runtime"
 	"testing"
@@ -67,5 +69,35 @@ func TestAGateCountsNoMoreCoresThanItMayRunOn(t *testing.T) {
 	defer g.Close()
 	if cores := g.Stats().Cores; cores > runtime.NumCPU() {
 		t.Errorf("the gate counts %d cores of %d", cores, runtime.NumCPU())
+	}
+}
+
+// podOf is a container with no limit that requests so many thousandths of a CPU, under an older runtime or a newer one.
+func podOf(millis int, newer bool) fstest.MapFS {
+	shares := millis * 1024 / 1000
+	weight := 1 + (shares-2)*9999/262142
+	if l := math.Log2(float64(shares)); newer {
+		weight = int(math.Ceil(math.Pow(10, (l*l+125*l)/612-7.0/34) - 1e-9))
+	}
+	return fstest.MapFS{"proc/self/cgroup": {Data: []byte("0::/\n")}, "sys/fs/cgroup/cpu.weight": {Data: fmt.Appendln(nil, weight)}}
+}
+
+func TestEveryRequestOfACPUOrMoreHasExtraWorkAndNoneTakesANeighborsUnawares(t *testing.T) {
+	for _, newer := range []bool{false, true} {
+		for millis := 50; millis <= 16_000; millis += 50 {
+			has := cpusIn(podOf(millis, newer), true)
+			host := new(Config).host(0, 64, has.given)
+			cores, works := host.Cores, host.Cores > host.KeepFree
+			switch {
+			case millis >= 1000 && !works:
+				t.Errorf("%dm (newer: %t) has no extra work", millis, newer)
+			case works && cores > millis/1000 && !has.borrowed:
+				t.Errorf("%dm (newer: %t) takes %d cores as its own", millis, newer, cores)
+			case millis >= 1000 && millis <= 8000 && millis%500 == 0 && cores != millis/1000:
+				t.Errorf("%dm (newer: %t) has %d cores", millis, newer, cores)
+			case millis <= 250 && works:
+				t.Errorf("%dm (newer: %t) has extra work", millis, newer)
+			}
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"cmp"
 	"io/fs"
 	"math"
 	"os"
@@ -16,29 +17,37 @@ import (
 const resizeEvery = time.Second
 
 // cpus is what a process may use: given as in cpusGiven, and alone where it has no baseline to protect.
-type cpus struct{ given, alone float64 }
+type cpus struct {
+	given, alone float64
+	// borrowed is set if they may be a neighbor's too, since the process was given none, or perhaps fewer.
+	borrowed bool
+}
 
 func ownCPUs() cpus { return cpusIn(os.DirFS("/"), os.Getenv("KUBERNETES_SERVICE_HOST") != "") }
 
 func cpusIn(root fs.FS, inKubernetes bool) cpus {
-	given := cpusGiven(root, inKubernetes)
-	if quota := owncpu.Quota(root); !math.IsInf(quota, 1) {
-		return cpus{given, quota}
+	given, quota := cpusGiven(root, inKubernetes), owncpu.Quota(root)
+	has := cpus{given: given, alone: quota, borrowed: math.IsInf(given, 1) || inKubernetes && mayRequestLess(root, quota)}
+	if math.IsInf(quota, 1) {
+		has.alone = given
 	}
-	return cpus{given, given}
+	return has
 }
 
-// usable is how many of so many Ps can run at once. GOMAXPROCS may be set above the cores that the process may run on.
-func usable(procs int) int { return min(procs, max(runtime.NumCPU(), countOwnCores())) }
+// usable is how many of so many Ps can run at once. GOMAXPROCS may be set above the cores that the process may run on now.
+func usable(procs int) int { return min(procs, cmp.Or(countOwnCores(), runtime.NumCPU())) }
 
 func (g *Gate) followQuota() {
 	tick := time.NewTicker(resizeEvery)
 	defer tick.Stop()
-	for {
+	for watchesHeap := g.procs.Load() > 1; ; {
 		select {
 		case <-tick.C:
 			procs := runtime.GOMAXPROCS(0)
-			g.procs.Store(int64(procs))
+			if g.procs.Store(int64(procs)); procs > 1 && !watchesHeap {
+				watchesHeap = true
+				g.loops.Go(g.watchHeap)
+			}
 			g.resize(usable(procs), ownCPUs())
 		case <-g.closed:
 			return

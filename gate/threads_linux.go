@@ -24,10 +24,13 @@ func nap() {
 	_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&least)), 0, 0)
 }
 
-// ownSet has the cores that the calling thread may run on.
+// ownSet has the cores that the process may run on now. The program may have pinned its first thread, or the calling one.
 func ownSet() *unix.CPUSet {
-	var set unix.CPUSet
-	_ = unix.SchedGetaffinity(0, &set) // If it fails, there are none.
+	var set, first unix.CPUSet
+	_, _ = unix.SchedGetaffinity(0, &set), unix.SchedGetaffinity(unix.Getpid(), &first) // If they fail, there are none.
+	for i := range set {
+		set[i] |= first[i]
+	}
 	return &set
 }
 

@@ -6,6 +6,8 @@ const (
 	// Neighbors compete with a process while its cores are idle for under fullBelow of the time, and
 	// it waits for them for contendedFrom of the time that it runs.
 	fullBelow, contendedFrom = 0.1, 0.2
+	// rounding is well under the kernel's tick.
+	rounding = 1e-6
 )
 
 // Time is what became of some cores during an interval, in seconds.
@@ -72,4 +74,25 @@ func (iv Interval) Own(cores int) Time {
 func (iv Interval) Contended() bool {
 	all := iv.sum()
 	return all.Idle < fullBelow*all.All && iv.waitedForOthers(all) > contendedFrom*iv.Process
+}
+
+// OfView mends an interval of so many seconds that was read from a container's own view of the machine. Its cores are
+// made up, so the process is taken to have run on each as far as that was busy. Its idle time may stand still or
+// go back, so all the time that is not accounted for is idle. If its other counts go back, nothing is known.
+func (iv Interval) OfView(seconds float64) Interval {
+	cores, busy := make([]Core, len(iv.Cores)), 0.0
+	for i, c := range iv.Cores {
+		used := c.All - c.Idle
+		if min(used, c.Stolen, c.Interrupts) < -rounding {
+			return Interval{Process: iv.Process}
+		}
+		c.Idle = max(c.Idle, seconds-used, 0)
+		c.All, c.Ours = used+c.Idle, used-c.Stolen
+		cores[i], busy = c, busy+c.Ours
+	}
+	for i := range cores {
+		cores[i].Ours *= iv.Process / max(busy, rounding)
+	}
+	iv.Cores = cores
+	return iv
 }
