@@ -129,12 +129,12 @@ func (c *calls) take(id uint32) call {
 	return c.getLocked(id)
 }
 
-// refuse notes the head of a refusal. The call stays open for the rest of it.
-func (c *calls) refuse(id uint32) {
+// fail notes the head of an answer that serves nothing. The call stays open for the rest of it.
+func (c *calls) fail(id uint32, outcome ration.Outcome) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if k, ok := c.open[id]; ok {
-		k.ticket.End(time.Now(), ration.Refused)
+		k.ticket.End(time.Now(), outcome)
 		k.ticket = ration.Ticket{}
 		c.open[id] = k
 	}

@@ -86,7 +86,7 @@ func (c *calls) http2Requests(t *tap) (err error) {
 }
 
 func (c *calls) http2Responses(t *tap) error {
-	for refusals := newRefusals(); ; {
+	for failures := newFailures(); ; {
 		f, err := peekFrameHeader(t, 0)
 		if err != nil {
 			return err
@@ -101,8 +101,10 @@ func (c *calls) http2Responses(t *tap) error {
 			}
 			c.dropAbove(binary.BigEndian.Uint32(b[frameHeaderSize:]) & streamIDMask)
 		}
-		if c.headroom != nil && refusals.ends(t, f) {
-			c.refuse(f.StreamID)
+		if c.headroom != nil {
+			if outcome := failures.read(t, f); outcome != ration.Served {
+				c.fail(f.StreamID, outcome)
+			}
 		}
 		switch err := skipFrame(t, f, c.get(f.StreamID).Answered); {
 		case err != nil:

@@ -120,7 +120,7 @@ func (b *grpcBackend) probe(ctx context.Context) error {
 	case status.Code(err) == codes.Unimplemented && b.health == "":
 		return nil
 	case status.Code(err) == codes.ResourceExhausted:
-		return refusal{err, ration.Refused}
+		return unserved{err, ration.Refused}
 	case err == nil && reply.GetStatus() != healthpb.HealthCheckResponse_SERVING:
 		return fmt.Errorf("its health is %v", reply.GetStatus())
 	}

@@ -22,7 +22,7 @@ import (
 
 var (
 	errSwitched = errors.New("the backend switched protocols, and extra work is one request and one answer")
-	errRefused  = errors.New("the backend refused the call")
+	errUnserved = errors.New("the backend answered with an error")
 )
 
 // httpBackend keeps no idle connection, since many servers leave a worker with each. It closes them
@@ -74,11 +74,11 @@ func (b *httpBackend) handler(guard guard) http.HandlerFunc {
 		var got answer
 		err := guard(r.Context(), func(ctx context.Context) (err error) {
 			if got, err = b.exchange(r.Clone(ctx)); err == nil && got.outcome != ration.Served {
-				return refusal{errRefused, got.outcome}
+				return unserved{errUnserved, got.outcome}
 			}
 			return err
 		})
-		if errors.Is(err, errRefused) {
+		if errors.Is(err, errUnserved) {
 			err = nil // The caller gets the backend's own words.
 		}
 		if err == nil && got.status < http.StatusInternalServerError { // The backend's own error says more.
@@ -202,7 +202,7 @@ func (b *httpBackend) expectOK(ctx context.Context, method string, call Warmup) 
 	if err == nil && got.status/100 != 2 {
 		err = fmt.Errorf("%s %s: status %d: %.200q", method, call.Target, got.status, got.body)
 		if got.outcome != ration.Served {
-			return refusal{err, got.outcome}
+			return unserved{err, got.outcome}
 		}
 	}
 	return err

@@ -27,19 +27,19 @@ const slotLag = 2 * time.Millisecond
 // roomPoll is how often a call that waits for headroom asks again.
 const roomPoll = time.Millisecond
 
-// refusal is an answer that a full server gives.
-type refusal struct {
+// unserved is an answer that is an error, and may be a full server's.
+type unserved struct {
 	error
 	outcome ration.Outcome
 }
 
-func (r refusal) Unwrap() error { return r.error }
+func (r unserved) Unwrap() error { return r.error }
 
 func outcomeOf(err error) ration.Outcome {
 	if err == nil {
 		return ration.Served
 	}
-	refused, _ := errors.AsType[refusal](err)
+	refused, _ := errors.AsType[unserved](err)
 	return refused.outcome
 }
 

@@ -16,8 +16,6 @@ const (
 	probeGap = 10 * time.Millisecond
 	// leastPatience is the shortest time limit of a probe.
 	leastPatience = 2 * time.Second
-	// crampedEvery is the pace in a backend with no headroom. It is the kubelet's, which would probe it without Ebb.
-	crampedEvery = 10 * time.Second
 )
 
 // errUnprobed is a probe that says nothing of the backend's health.
@@ -38,7 +36,6 @@ type prober struct {
 	*Proxy
 	// sick is whether the last probe that was answered failed, and passed whether any has not.
 	sick, passed bool
-	last         time.Time
 	took         time.Duration // the last probe
 }
 
@@ -50,11 +47,11 @@ func (p *prober) probe(ctx context.Context) finding {
 	defer time.AfterFunc(slotLag, func() { ticket.End(time.Now(), ration.Unknown) })
 	well := p.passed && !p.sick
 	// With no headroom, a probe could get baseline refused. Its answers then show well enough that the backend lives.
-	if !hasRoom && well && p.isAnswering(patience) && (2*p.baseline.calls.Open() > p.cfg.Gate.Slots || time.Since(p.last) < crampedEvery) {
+	if !hasRoom && well && (time.Since(p.headroom.LastServed()) < patience || 2*p.baseline.calls.Open() > p.cfg.Gate.Slots && p.isAnswering(patience)) {
 		return skipped
 	}
 	full := !hasRoom && p.baseline.calls.Open() >= p.cfg.Gate.Slots
-	p.last = time.Now()
+	began := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	err := p.backend.probe(ctx)
@@ -62,7 +59,7 @@ func (p *prober) probe(ctx context.Context) finding {
 		return skipped
 	}
 	before := p.took
-	p.took = time.Since(p.last)
+	p.took = time.Since(began)
 	found := finding{err: err, rest: max(p.took, probeEvery), leastRest: max(p.took, probeGap)}
 	switch {
 	case err == nil:

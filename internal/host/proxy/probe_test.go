@@ -25,6 +25,7 @@ type checked struct {
 	takes   atomic.Int64
 	refuses atomic.Bool
 	probes  atomic.Int64
+	errs    atomic.Bool // whether baseline's answers are errors
 }
 
 type uncounted struct{}
@@ -37,7 +38,7 @@ func (c *checked) probe(ctx context.Context) error {
 		return ctx.Err()
 	}
 	if c.refuses.Load() {
-		return refusal{errors.New("status 503"), ration.Refused}
+		return unserved{errors.New("status 503"), ration.Refused}
 	}
 	return nil
 }
@@ -68,9 +69,11 @@ func (c *checked) call(callers int, takes time.Duration, frozen *atomic.Bool) (s
 				call.Asked()
 				going = wait.Sleep(ctx, takes)
 				b.slowest.note(takes)
-				if ticket.End(time.Now(), ration.Unknown); frozen != nil && frozen.Load() {
+				if frozen != nil && frozen.Load() {
+					ticket.End(time.Now(), ration.Unknown)
 					call.Drop()
 				} else {
+					ticket.End(time.Now(), map[bool]ration.Outcome{false: ration.Served}[c.errs.Load()])
 					call.End()
 				}
 			}
@@ -157,8 +160,12 @@ func TestABackendThatMayRefuseIsNotProbedWhileBaselineFillsIt(t *testing.T) {
 			t.Errorf("%d probes, and %v unready", probes, unready)
 		}
 		stop()
-		if time.Sleep(time.Second); c.serving() {
-			t.Error("its failing check is not seen in a lull")
+		if probes, _ := c.watch(30 * time.Second); probes > 0 {
+			t.Errorf("%d probes in a lull, which may end at any moment", probes)
+		}
+		c.errs.Store(true)
+		if time.Sleep(3 * time.Second); c.serving() {
+			t.Error("its failing check is not seen once it serves nothing")
 		}
 	})
 }

@@ -20,10 +20,10 @@ type Outcome int
 
 // The outcomes. Applications also refuse for reasons of their own, such as a call's size or a tenant's quota.
 const (
-	Unknown    Outcome = iota
-	Served             // with any answer but a refusal
-	Refused            // with a status that a full server gives
-	TurnedAway         // refused, and its connection closed, as by a server that counts connections
+	Unknown Outcome = iota // cut short, or failed in another way
+	Served
+	Refused    // with a status that a full server gives
+	TurnedAway // refused, and its connection closed, as by a server that counts connections
 )
 
 // Headroom says how many calls of its own Ebb may have in a backend that serves baseline too.
@@ -46,6 +46,7 @@ type Headroom struct {
 	byCalls, byConns    ladder
 	bar                 time.Duration
 	barEnds             time.Time
+	served              time.Time // when a call last was
 }
 
 // NewHeadroom is for a backend that runs so many calls at once, and may be stated to queue the rest.
@@ -90,6 +91,13 @@ func (h *Headroom) Size(now time.Time) int {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return h.sizeLocked(now)
+}
+
+// LastServed is when the backend last served a call.
+func (h *Headroom) LastServed() time.Time {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.served
 }
 
 func (h *Headroom) queuesLocked() bool { return h.stated || h.byCalls[h.slots-1] < 0 }
@@ -194,6 +202,7 @@ func (t Ticket) End(now time.Time, outcome Outcome) {
 	var lead int8
 	switch {
 	case outcome == Served:
+		h.served = now
 		h.byCalls.served(t.calls)
 		h.byConns.served(t.connections)
 	case outcome != Unknown && t.count == &h.baseline: // A plan whose calls are all refused must not stop the others.
