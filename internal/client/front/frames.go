@@ -112,6 +112,7 @@ type frameWriter struct {
 	mu      *sync.Mutex
 	pending *bytes.Buffer // guarded by mu, like cut and the encoder
 	cut     int           // where in pending a new write begins, if not 0
+	corked  bool          // while set, nothing leaves
 	encoder *hpack.Encoder
 	encoded bytes.Buffer
 
@@ -139,6 +140,10 @@ func (w *frameWriter) flush() {
 	defer w.sending.Unlock()
 	w.inLine.Store(false)
 	w.mu.Lock()
+	if w.corked {
+		w.mu.Unlock()
+		return
+	}
 	w.pending, w.spare = w.spare, w.pending
 	cut := w.cut
 	w.cut = 0
@@ -156,6 +161,13 @@ func (w *frameWriter) flush() {
 
 // tie has the last pending byte begin a write, so that it shares a TLS record with a small frame after it. It needs mu.
 func (w *frameWriter) tie() { w.cut = max(0, w.pending.Len()-1) }
+
+// together keeps what gather writes, though that may wait, for the same write as the next frame. It needs mu, and a flush afterwards.
+func (w *frameWriter) together(gather func()) {
+	w.corked = true
+	gather()
+	w.corked = false
+}
 
 // flushSoon flushes without waiting, with at most one goroutine in line.
 func (w *frameWriter) flushSoon() {

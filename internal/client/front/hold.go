@@ -10,7 +10,7 @@ import (
 // This is how an HTTP/2 answer is held for its race. Everything but watch needs the pair's lock.
 
 // longestSilence is how long holds may leave the backend's connection with no call. No idle timeout is taken to be under a second.
-// Some servers end one with no GOAWAY, and the caller's next call would cross that close. gRPC's give warning, though too late for nginx.
+// The caller's next call would cross that close, and some callers repeat none, even after a GOAWAY.
 const longestSilence = 750 * time.Millisecond
 
 func (h *http2Pair) readyRace(s *stream) {
@@ -66,9 +66,8 @@ func (h *http2Pair) hold(s *stream, p *piece) {
 		s.head = headerOf(p.fields)
 	}
 	if before != whole && s.heard == whole {
-		if s.call.noteWhole(s.call.measure(s.head, int(s.held))); !s.call.isGRPC() {
-			h.limitSilence(s)
-		}
+		s.call.noteWhole(s.call.measure(s.head, int(s.held)))
+		h.limitSilence(s)
 	}
 	h.refund(0, len(p.data))
 	p.owed = false

@@ -317,7 +317,8 @@ func (h *http2Pair) fromBackend(frame any, raw []byte) {
 		if h.dismissed {
 			return // A later one may not name a higher stream.
 		}
-		h.releaseHeld() // Some callers read nothing after a GOAWAY.
+		// Some callers read nothing after a GOAWAY, and others reuse the connection unless it comes with the answer.
+		h.toCaller.together(h.releaseHeld)
 		h.served = min(h.served, f.LastStreamID)
 		for _, s := range h.streams {
 			if s.id > h.served {

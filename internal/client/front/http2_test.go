@@ -1,6 +1,7 @@
 package front
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -20,8 +21,8 @@ import (
 
 	"github.com/lanternfeed/ebb"
 	"github.com/lanternfeed/ebb/ebbtest"
-	"github.com/lanternfeed/ebb/internal/base/knownbug"
 	"github.com/lanternfeed/ebb/internal/base/slowtest"
+	"github.com/lanternfeed/ebb/internal/host/busy"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -201,15 +202,31 @@ func holdGRPC(t *testing.T) (caller, server side, finish func()) {
 }
 
 // nginx reuses a connection as soon as it has its answer, and repeats no call that then crosses the backend's idle close.
-func TestAGRPCCallerLeavesAConnectionThatMayEndBehindItsHeldAnswer(t *testing.T) {
+func TestAGRPCHoldEndsBeforeTheBackendCanFindItsConnectionIdle(t *testing.T) {
 	t.Parallel()
-	caller, server, finish := holdGRPC(t)
-	time.Sleep(longestSilence)
-	finish()
-	seen := caller.until("HEADERS 1")
-	label := field(caller.in.fields, "ebb-label")
-	seen = slices.Concat(seen, caller.until("HEADERS 1 end"), server.settle(caller))
-	knownbug.Shows(t, label == "enhanced" && !slices.Contains(seen, "GOAWAY 0"), "the hold outlasts the longest silence, and the caller keeps its connection")
+	caller, _, _ := holdGRPC(t) // The plan never ends.
+	if caller.until("HEADERS 1"); field(caller.in.fields, "ebb-label") != "baseline" {
+		t.Errorf("the caller got %v", caller.in.fields)
+	}
+}
+
+// nginx keeps a connection unless the read that ends its answer has the GOAWAY too.
+func TestABackendsGOAWAYIsWrittenWithTheAnswerThatWasHeld(t *testing.T) {
+	t.Parallel()
+	caller, server := net.Pipe() // It keeps writes apart.
+	defer caller.Close()
+	h := &http2Pair{streams: map[uint32]*stream{}, served: math.MaxInt32, pair: &pair{visitor: &visitor{inHand: busy.Share{Of: new(busy.Load)}}}}
+	h.toCaller, h.toBackend, h.changed.L = newFrameWriter(server, &h.mu), newFrameWriter(server, &h.mu), &h.mu
+	held := &stream{id: 1, state: racing, heard: whole, answered: true, queue: []piece{{kind: http2.FrameHeaders, end: true}}}
+	h.streams[1], held.cancel = held, sync.OnceFunc(func() { go h.act(func() { h.settle(held, verdict{}) }) })
+	h.inHand.Add(1)
+	var away bytes.Buffer
+	_ = http2.NewFramer(&away, nil).WriteGoAway(1, http2.ErrCodeNo, nil)
+	go func() { _ = h.relay(bytes.NewReader(away.Bytes()), h.toCaller, h.toBackend, h.fromBackend, func() {}) }()
+	got := make([]byte, 100)
+	if n, err := caller.Read(got); n <= away.Len() || !bytes.HasSuffix(got[:n], away.Bytes()) {
+		t.Errorf("the first write is %q: %v", got[:n], err)
+	}
 }
 
 // grpclib fails every open call at any GOAWAY.
