@@ -9,7 +9,6 @@ import (
 	"net/http/httptest"
 	"os"
 	"os/exec"
-	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -18,7 +17,7 @@ import (
 )
 
 func TestAPythonPlanLeavesBaselineItsInterpreter(t *testing.T) {
-	slowtest.Alone(t)
+	slowtest.RealTime(t)
 	const config = "pools: {here: {kind: local}}\nplans: {heavy: {mode: live, uses: {here: 3ms}}}\n"
 	relay, agent := freeAddr(), freeAddr()
 	spawnEbb(t, "server", "--bootstrap", "--config", writeFile(t, "ebb.yaml", config), "--data", t.TempDir(), "--listen", freeAddr(), "--relay-listen", relay, "--http", freeAddr())
@@ -29,8 +28,9 @@ func TestAPythonPlanLeavesBaselineItsInterpreter(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	ratio := must(strconv.ParseFloat(strings.TrimSpace(string(printed)), 64))
-	t.Logf("p99 is %.3f times that with no plan", ratio)
+	var ratio, null float64
+	must(fmt.Sscan(string(printed), &ratio, &null))
+	t.Logf("p99 is %.3f times that with no plan, and %.3f between two sets with none", ratio, null)
 	if ratio > 1.1 {
 		t.Fail()
 	}

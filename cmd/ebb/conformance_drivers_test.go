@@ -180,9 +180,12 @@ func programDriver(t testing.TB, env []string, program string, args ...string) d
 	p := spawnCmd(t, env, cmd)
 	var waiting sync.Map
 	go func() {
-		lines := bufio.NewScanner(replies)
-		for lines.Buffer(nil, lanewire.MaxFrame); lines.Scan(); {
-			f := strings.Split(lines.Text(), "\t")
+		for lines := bufio.NewReader(replies); ; {
+			line, err := lines.ReadString('\n')
+			if err != nil { // The test's end can cut a line short.
+				return
+			}
+			f := strings.Split(strings.TrimSuffix(line, "\n"), "\t")
 			reply, _ := waiting.LoadAndDelete(f[0])
 			if key, err := ebb.TokenKey(f[5]); key != f[14] || err != nil {
 				t.Errorf("%s gives a token the key %q, want %q: %v", program, f[14], key, err)

@@ -79,7 +79,7 @@ func TestPairOnRealProcessesKeepsItsPromises(t *testing.T) {
 }
 
 func TestPairKeepsItsPromisesAtTheDefaultCutoff(t *testing.T) {
-	slowtest.Alone(t)
+	slowtest.RealTime(t)
 	err := lengthen(t, 9, func(seconds int) error {
 		return keepsItsPromises(t, seconds, func(_ *testing.T, o Options) Options { return o })
 	})

@@ -1,5 +1,7 @@
 """Prints the p99 of requests that offer a plan, over that of requests that do not, where both only compute.
 
+Then it prints the same for two sets of requests that offer none.
+
 It counts the thread's CPU time. A VM's pauses count as that too, so it leaves out what a busy loop runs past its end.
 No code of Ebb's runs in such a loop. cmd/ebb/agent_test.go runs it.
 """
@@ -41,9 +43,9 @@ async def main():
     n = 0
     while not began.is_set():
         await serve(n := n + 1, {"heavy": heavy})
-    pairs = [(await serve(n, {"heavy": heavy}), await serve(n, {})) for n in range(390)]
-    on, off = (statistics.quantiles(times, n=100)[98] for times in zip(*pairs, strict=True))
-    print(on / off)
+    turns = [(await serve(n, {"heavy": heavy}), await serve(n, {}), await serve(n, {})) for n in range(390)]
+    on, off, null = (statistics.quantiles(times, n=100)[98] for times in zip(*turns, strict=True))
+    print(on / off, null / off)
 
 
 asyncio.run(asyncio.wait_for(main(), 60))

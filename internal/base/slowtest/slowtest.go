@@ -1,4 +1,4 @@
-// Package slowtest marks the tests that a plain go test leaves to .ci/run, so as to end within 5 minutes on 2 cores.
+// Package slowtest marks the tests that a plain go test leaves to .ci/run, so as to end within 3 minutes on 2 cores.
 package slowtest
 
 import (
@@ -27,11 +27,19 @@ func Seeds(n uint64) uint64 {
 	return n
 }
 
-// Alone skips a test that waits for plans to end by the default cutoff, unless EBB_TEST_ALONE is set.
+// Alone skips a test that fills several cores with real processes, unless EBB_TEST_ALONE is set.
 func Alone(t *testing.T) {
 	t.Helper()
 	if os.Getenv("EBB_TEST_ALONE") == "" {
 		t.Skip("it waits for minutes on cores that other tests fill: set EBB_TEST_ALONE")
+	}
+}
+
+// RealTime skips a claim about real milliseconds, which only a quiet machine can judge. bench/realtime runs those.
+func RealTime(t *testing.T) {
+	t.Helper()
+	if os.Getenv("EBB_TEST_REAL_TIME") == "" {
+		t.Skip("it needs a quiet machine: run bench/realtime")
 	}
 }
 
