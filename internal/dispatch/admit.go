@@ -73,10 +73,23 @@ func (c *Cell) admit(o *order) pb.Verdict {
 	if o.switchAt != Never {
 		gain += (1 - o.bet.chance) * o.Second * secondOdds
 	}
-	if o.bet.chance < leastChance || gain < max(o.Charge*chargeShare, c.displaced(o)) {
+	if o.bet.chance < leastChance && c.testDue(o) && o.shardsAreFree() {
+		c.test(o)
+		o.bet, o.switchAt = bet{}, Never
+	} else if o.bet.chance < leastChance || gain < max(o.Charge*chargeShare, c.displaced(o)) {
 		return pb.Verdict_VERDICT_BUSY
 	}
 	return pb.Verdict_VERDICT_ADMITTED
+}
+
+// shardsAreFree reports whether each of an order's shards has a free core, and nothing booked.
+func (o *order) shardsAreFree() bool {
+	for l := range o.bottlenecks() {
+		if len(l.own.booked) > 0 || !l.own.hasFreeCore() {
+			return false
+		}
+	}
+	return true
 }
 
 // SwitchTime is what a second choice of some cost has left when a plan gives way to it, apart from trips and batches.
@@ -149,7 +162,7 @@ func (c *Cell) cull(s *site) {
 		return
 	}
 	for _, b := range slices.Backward(s.booked) {
-		if chanceOf(c.score(b.order)) < hopeless {
+		if !b.order.tests && chanceOf(c.score(b.order)) < hopeless {
 			c.drop(b.order)
 			return
 		}

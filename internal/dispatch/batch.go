@@ -60,7 +60,7 @@ func (h *Host) with(now mono.Time, p *part) batch {
 	if !h.batching.filling(now) {
 		b = h.batching.open(now, now.Add(h.wait(now)))
 	}
-	b.jobs, b.ends, b.finishBy = b.jobs+1, b.ends.Add(scale(p.cost, h.paceAt(now))), min(b.finishBy, p.finishBy)
+	b.jobs, b.ends, b.finishBy = b.jobs+1, b.ends.Add(scale(p.costAt(h.site).mean, h.paceAt(now))), min(b.finishBy, p.finishBy)
 	if begins := max(now, b.free); b.jobs == h.batching.size {
 		b.begins, b.ends = begins, b.ends.Add(begins.Sub(b.begins))
 	}
@@ -107,7 +107,7 @@ func (h *Host) offerBatch(now mono.Time, p *part) (takes time.Duration, readyAt 
 	}
 	b := h.with(now, p)
 	takes = b.ends.Sub(now) + h.trip
-	if b.jobs == 1 && now.Add(takes) > b.finishBy {
+	if b.jobs == 1 && now.Add(takes-h.slack(now, p)) > b.finishBy {
 		return 0, Never
 	}
 	if b.jobs > 1 && now.Add(scale(takes, 1+h.batching.overrun)) > b.finishBy {

@@ -71,6 +71,7 @@ type Cell struct {
 	hungry      []*site // those with a queue, or that had one when last fed
 	orders      agenda
 	odds        odds
+	costs       map[callKind]*callCost
 	permits     []*permit // those that have ended stay until the next check
 	unconfirmed []unconfirmed
 	stores      []*store
@@ -104,7 +105,7 @@ type Client struct {
 func New(cfg Config, fx Effects) *Cell {
 	cfg.Held = cmp.Or(cfg.Held, new(atomic.Int64))
 	cfg.Quota = cmp.Or[Quota](cfg.Quota, unlimited{})
-	return &Cell{cfg: cfg, fx: fx, sites: map[siteName]*site{}, odds: odds{}, missed: map[string]mono.Time{}, closed: noLease, feedAt: Never}
+	return &Cell{cfg: cfg, fx: fx, sites: map[siteName]*site{}, odds: odds{}, costs: map[callKind]*callCost{}, missed: map[string]mono.Time{}, closed: noLease, feedAt: Never}
 }
 
 // Next is when Advance is due if nothing else happens.

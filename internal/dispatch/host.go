@@ -38,11 +38,13 @@ type Host struct {
 	blocked, owed   time.Duration
 	at              mono.Time // when owed was true
 	spare, variance float64
-	unseen          inTransit
+	// doubt is the standard deviation of owed, going by the last job.
+	doubt  time.Duration
+	unseen inTransit
 
 	batching batching
 
-	// pace is how long jobs took lately, over what they were said to cost.
+	// pace is how long jobs took lately, over what they cost on all hosts of its pool.
 	pace    float64
 	pacedAt mono.Time
 
@@ -131,6 +133,7 @@ func (c *Cell) FromGate(now mono.Time, h *Host, m *pb.FromGate) bool {
 	}
 	c.countAnswer(m)
 	c.hearVersion(h, m)
+	c.hearUnfinished(h, m.Unfinished)
 	if m.Gate != 0 {
 		h.grantKey = slices.Clone(m.GrantKey)
 	}
@@ -183,9 +186,12 @@ func (t *inTransit) hasRoom(size int) bool {
 func (h *Host) add(now mono.Time, j *job) {
 	h.owed, h.at = h.owedAt(now), now
 	*h.unseen.like(j.size) += j.size
-	takes := scale(j.cost, h.pace/max(h.spare, 1))
+	takes := scale(j.cost.mean, h.pace/max(h.spare, 1))
 	if h.batching.size > 0 {
 		takes = scale(j.adds, 1/max(h.spare, 1))
+	}
+	if h.doubt = 0; h.batching.size == 0 {
+		h.doubt = scale(takes, j.cost.of.model.Spread())
 	}
 	if !j.joins {
 		h.slots = max(h.slots-1, 0)
@@ -218,10 +224,10 @@ func (h *Host) paceAt(now mono.Time) float64 {
 	return 1 + (h.pace-1)*max(0, 1-now.Sub(h.pacedAt).Seconds()/paceMemory.Seconds())
 }
 
-func (h *Host) learnPace(now mono.Time, ran, cost time.Duration) {
+func (h *Host) learnPace(now mono.Time, ran, cost time.Duration, gain float64) {
 	pace := h.paceAt(now)
 	// One job that met a hiccup moves the estimate only so far.
-	h.pace, h.pacedAt = pace+(within(float64(ran)/float64(max(cost, 1)), pace/2, 2*pace)-pace)*paceGain, now
+	h.pace, h.pacedAt = pace+(within(float64(ran)/float64(max(cost, 1)), pace/2, 2*pace)-pace)*gain, now
 	h.pace = within(h.pace, 1/maxPace, maxPace)
 }
 

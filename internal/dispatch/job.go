@@ -17,7 +17,7 @@ func (c *Cell) bind(p *part, h *Host) {
 		return
 	}
 	h.lastJob++
-	j := &job{id: h.lastJob, part: p, host: h, cost: p.cost, size: p.size(), sentAt: c.now}
+	j := &job{id: h.lastJob, part: p, host: h, cost: p.costAt(h.site), size: p.size(), sentAt: c.now}
 	p.copies, h.jobs, h.sentAt = append(p.copies, j), append(h.jobs, j), c.now
 	p.sent++
 	if h.batching.size > 0 {
@@ -34,7 +34,8 @@ func (c *Cell) bind(p *part, h *Host) {
 	}
 	m := &pb.Job{
 		Id: j.id, Pool: h.Pool, Shard: h.Shard, Plan: o.Plan, Zone: o.Zone, Stage: described.Name, Draws: draws,
-		Priority: o.priority, Units: o.Size * p.Share, CostNs: int64(p.cost), Begun: o.begun,
+		Priority: o.priority, Units: o.Size * p.Share, Share: float32(p.Share), Begun: o.begun,
+		CostNs: int64(scale(j.cost.mean, h.paceAt(c.now))), SlackNs: int64(h.slack(c.now, p)), Spread: float32(j.cost.of.model.Spread()),
 		Sent: int64(h.clock.Least(c.now)), FinishBy: int64(h.clock.Least(p.finishBy)), Rank: int64(h.clock.Least(rank)),
 		Call: p.request.call, Carries: p.request.carries, Replies: p.request.replies, Sole: len(h.site.hosts) == 1 && p.leg().booking != nil,
 	}
@@ -76,7 +77,7 @@ func (c *Cell) jobNews(j *job, m *pb.FromGate) {
 	case pb.JobNews_JOB_NEWS_ANSWERED:
 		c.unbind(j)
 		if !m.Failed {
-			j.host.learnPace(c.now, window(m.RanNs), j.cost)
+			c.learnCost(j.host, j.cost, p.order.Size*p.Share, window(m.RanNs))
 			j.host.leaveBatch(c.now, j, true)
 		}
 		p.queued += j.sentAt.Sub(p.stepAt)

@@ -18,6 +18,7 @@ type record struct {
 	seen  bool
 
 	callers callers
+	tests   tests
 }
 
 type class struct {
@@ -52,7 +53,9 @@ func (d odds) bet(now mono.Time, plan string, score float64) bet {
 func (c *Cell) settle(o *order, finished bool) {
 	if finished {
 		o.finished = true
-		o.deliver()
+		if o.deliver(); o.tests {
+			c.odds.of(o.Plan).tests = tests{next: c.now}
+		}
 	}
 	k := o.bet.class
 	if o.bet.class = nil; k == nil || o.taken == 0 {

@@ -27,6 +27,7 @@ type order struct {
 	rank     mono.Time // its jobs' place in a gate's queue
 	// begun is set once a part has gone to a host, or a shard has been booked.
 	begun, over bool
+	tests       bool // as in Cell.test
 	delivered   bool // as in deliver
 	finished    bool // by its client's word
 	// At switchAt the request must turn to its second choice, if it is to.
@@ -64,16 +65,15 @@ func weigh(m *pb.Order) (bytes int, fits bool) {
 }
 
 func sound(m *pb.Order) bool {
-	const most = 1e15
 	for _, st := range m.Stages {
-		if len(st.Draws) > maxDraws || slices.ContainsFunc(st.Draws, func(d *pb.Draw) bool { return !(d.Amount >= 0 && d.Amount < most) }) {
+		if len(st.Draws) > maxDraws || slices.ContainsFunc(st.Draws, func(d *pb.Draw) bool { return !(d.Amount >= 0 && d.Amount < maxNumber) }) {
 			return false
 		}
 		if st.AllShards && len(m.Shards) == 0 || !gated(st) && !m.Awaits && !m.AskOnly {
 			return false
 		}
 	}
-	return len(m.Shards) <= MaxShards && len(m.Stages) > 0 && len(m.Stages) <= maxStages && m.Size > 0 && m.Size < most && m.Value >= 0 && m.Charge >= 0 && m.Second >= 0
+	return len(m.Shards) <= MaxShards && len(m.Stages) > 0 && len(m.Stages) <= maxStages && m.Size > 0 && m.Size < maxNumber && m.Value >= 0 && m.Charge >= 0 && m.Second >= 0
 }
 
 // take admits an order, or refuses it.

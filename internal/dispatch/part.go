@@ -25,7 +25,8 @@ type part struct {
 	// Of the present step:
 	stepAt  mono.Time
 	request request
-	cost    time.Duration
+	// ownCost and orCost are on the sites of its leg.
+	ownCost, orCost estimate
 	// Its answer must be here by finishBy. A plan that has not begun is refused at startBy.
 	finishBy, startBy mono.Time
 	// At rescueAt it goes to its stage's other pool, where no baseline can delay it.
@@ -44,7 +45,7 @@ type job struct {
 	id     uint64
 	part   *part
 	host   *Host
-	cost   time.Duration
+	cost   estimate
 	size   int
 	sentAt mono.Time
 	stuck  bool
@@ -70,6 +71,31 @@ func (p *part) leg() *leg {
 		return &p.stage().legs[p.Shard]
 	}
 	return &p.stage().legs[0]
+}
+
+// costAt is the present step's, on one of its sites.
+func (p *part) costAt(s *site) estimate {
+	if s != nil && s == p.leg().or {
+		return p.orCost
+	}
+	return p.ownCost
+}
+
+// expect sets the present step's costs, and when its answer must be here.
+func (p *part) expect() {
+	o, n, st, l := p.order, int(p.step().Stage), p.stage(), p.leg()
+	stated, units := window(o.Stages[n].CostNs), o.Size*p.Share
+	if p.ownCost, p.orCost = l.ownCost.expect(stated, units), l.orCost.expect(stated, units); o.tests {
+		p.ownCost.least, p.orCost.least = 0, 0
+	}
+	// Each later stage that is not one of this part's steps needs a trip to the client.
+	trips := max(0, len(o.stages)-1-n-(len(p.Steps)-1-len(p.replies)))
+	p.finishBy = o.cutoff.Add(-st.fixedAfter - scale(st.dividedAfter, p.Share) - time.Duration(trips)*o.trip)
+}
+
+// lastStart is the last time at which the present step is worth sending to a usual host of a site.
+func (p *part) lastStart(s *site, sum supply) mono.Time {
+	return p.finishBy.Add(-scale(p.costAt(s).least, sum.pace) - sum.trip)
 }
 
 // maySend reports whether the present step may go to one more host of its pool, and still be rescued if it is to be.
@@ -171,13 +197,9 @@ func (c *Cell) recall(p *part) {
 
 // startStep works out the present step's times, and queues it.
 func (c *Cell) startStep(p *part) {
-	o, n := p.order, int(p.step().Stage)
-	st, l := p.stage(), p.leg()
-	p.cost, p.rescueAt, p.refusers, p.sent = scale(st.cost, p.Share), Never, nil, 0
-	p.capped, p.stepAt = false, c.now
-	// Each later stage that is not one of this part's steps needs a trip to the client.
-	trips := max(0, len(o.stages)-1-n-(len(p.Steps)-1-len(p.replies)))
-	p.finishBy = o.cutoff.Add(-st.fixedAfter - scale(st.dividedAfter, p.Share) - time.Duration(trips)*o.trip)
+	o, n, l := p.order, int(p.step().Stage), p.leg()
+	p.rescueAt, p.refusers, p.sent, p.capped, p.stepAt = Never, nil, 0, false, c.now
+	p.expect()
 
 	to, own, or := l.own, l.own.supply(c.now), l.or.supply(c.now)
 	switch {
@@ -185,10 +207,10 @@ func (c *Cell) startStep(p *part) {
 	case own.hosts == 0 || o.Stages[n].OrIsCheaper || own.intake != pb.Intake_INTAKE_ALL && !o.begun:
 		to, own = l.or, or
 	case or.canRescue() && !own.opportunistic:
-		p.rescueAt = p.finishBy.Add(-scale(p.cost, or.pace) - or.trip - scale(rescueMargin, max(own.busy-calmBusy, 0)) - rescueSlack)
+		p.rescueAt = p.finishBy.Add(-scale(p.orCost.mean, or.pace) - or.trip - scale(rescueMargin, max(own.busy-calmBusy, 0)) - rescueSlack)
 		// With time for only one try, an idle core of its own pool is the better place.
-		if c.now.Add(scale(p.cost, own.pace)+own.trip) > p.rescueAt {
-			if p.rescueAt = Never; !slices.ContainsFunc(to.hosts, func(h *Host) bool { return h.using && h.slots > 0 }) && l.or.takesRescues(c.now) {
+		if c.now.Add(scale(p.ownCost.mean, own.pace)+own.trip) > p.rescueAt {
+			if p.rescueAt = Never; !to.hasFreeCore() && l.or.takesRescues(c.now) {
 				to, own = l.or, or
 				p.rescue(to)
 			}
@@ -198,9 +220,16 @@ func (c *Cell) startStep(p *part) {
 		c.strand(p, to)
 		return
 	}
+	if o.taken == 1 && !o.tests && c.now > p.lastStart(to, own) && c.testDue(o) && len(to.queue) == 0 && to.hasFreeCore() {
+		c.test(o)
+		p.expect()
+	}
+	if k := p.costAt(to).of; k != nil {
+		k.share += (p.Share - k.share) * shareGain
+	}
 	usual := window(o.Stages[n].CostNs)
 	mayWait := max(Patience(usual), own.fullBatch(usual))
-	p.startBy = min(p.finishBy.Add(-scale(p.cost, own.pace)-own.trip-startMargin), c.now.Add(mayWait))
+	p.startBy = min(p.lastStart(to, own).Add(-startMargin), c.now.Add(mayWait))
 	to.insert(p)
 	c.feed(to)
 	if c.shed(to); !o.over {
@@ -231,7 +260,7 @@ func (c *Cell) attend(p *part) {
 	case !o.begun:
 		giveUp = p.startBy
 	case len(p.copies) == 0:
-		giveUp = p.finishBy.Add(-p.cost)
+		giveUp = p.finishBy.Add(-p.costAt(p.queuedAt).least)
 	}
 	if c.now >= giveUp {
 		c.drop(o)

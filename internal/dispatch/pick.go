@@ -56,6 +56,9 @@ func (h *Host) accepts(p *part, size int) bool {
 // readyAt is when the host should be sent its next job. That is Never if it is not only a matter of time.
 func (h *Host) readyAt(now mono.Time) mono.Time {
 	ahead := h.wait(now) - h.batching.lead()
+	if h.slots == 0 && h.blocked == 0 && h.doubt > feedAhead {
+		ahead = h.at.Add(h.owed + overdueSigmas*h.doubt).Sub(now)
+	}
 	switch {
 	case !h.using:
 		return Never
@@ -72,9 +75,18 @@ func (h *Host) offer(now mono.Time, p *part) (takes time.Duration, readyAt mono.
 	if h.batching.size > 0 {
 		return h.offerBatch(now, p)
 	}
-	run := scale(p.cost, h.paceAt(now)) + h.trip
-	if now.Add(run) > p.finishBy {
+	run := scale(p.costAt(h.site).mean, h.paceAt(now)) + h.trip
+	if now.Add(run-h.slack(now, p)) > p.finishBy {
 		return 0, Never
 	}
+	if h.slots == 0 {
+		run += h.doubt
+	}
 	return h.wait(now) + run, now
+}
+
+// slack is how much less time than its mean a part is still worth starting with.
+func (h *Host) slack(now mono.Time, p *part) time.Duration {
+	e := p.costAt(h.site)
+	return scale(e.mean-e.least, h.paceAt(now))
 }

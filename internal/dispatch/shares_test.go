@@ -57,8 +57,8 @@ func (g *replica) Tell(_ uint64, m *pb.FromGate) {
 func (g *replica) Pause(sched.Key) {}
 func (g *replica) Abort(sched.Key) {}
 
-func (g *replica) Run(k sched.Key, j *pb.Job) {
-	g.after(time.Duration(j.CostNs), func() { g.Done(g.now, k, []byte("reply"), true) })
+func (g *replica) Run(k sched.Key, _ *pb.Job) {
+	g.after(20*ms, func() { g.Done(g.now, k, []byte("reply"), true) })
 }
 
 // refusedBeside is the share of its orders that are refused a service, which wants 30 of the 100 a second that a pool can serve.

@@ -111,6 +111,10 @@ func (s *site) crowded() bool {
 	return s != nil && slices.ContainsFunc(s.hosts, func(h *Host) bool { return h.reached() && h.crowded })
 }
 
+func (s *site) hasFreeCore() bool {
+	return slices.ContainsFunc(s.hosts, func(h *Host) bool { return h.using && h.slots > 0 })
+}
+
 // byTurn orders a queue. Plans that have begun go before all others, so that work
 // begun is work finished, and of those, steps that are on no host yet. The rest compete on value.
 func byTurn(a, b *part) int {
@@ -184,7 +188,7 @@ func (c *Cell) shed(s *site) {
 			late = append(late, p)
 			continue
 		}
-		ahead += scale(p.cost, sum.pace) + sum.perJob
+		ahead += scale(p.costAt(s).mean, sum.pace) + sum.perJob
 	}
 	for _, p := range late {
 		if o := p.order; !o.over && !o.begun && !c.spill(p) {

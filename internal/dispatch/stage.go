@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -25,10 +26,11 @@ type stage struct {
 
 // leg is the work of a stage at one site.
 type leg struct {
-	own, or *site // either may be nil
-	cost    time.Duration
-	booking *booking
-	done    float64
+	own, or         *site // either may be nil
+	ownCost, orCost *callCost
+	cost            time.Duration
+	booking         *booking
+	done            float64
 }
 
 func gated(m *pb.OrderStage) bool { return !m.Local && m.SlowReadNs == 0 }
@@ -37,7 +39,6 @@ func onShards(m *pb.OrderStage) bool { return m.Sharded || m.AllShards }
 
 // locate finds the sites or the store of one of an order's stages.
 func (c *Cell) locate(o *order, m *pb.OrderStage) (st stage) {
-	st.cost = scale(window(m.CostNs), o.Size)
 	switch pool := spelling.Key(m.Pool); {
 	case m.Local:
 	case m.SlowReadNs != 0:
@@ -45,16 +46,25 @@ func (c *Cell) locate(o *order, m *pb.OrderStage) (st stage) {
 	case m.AllShards:
 		st.legs = make([]leg, len(o.Shards))
 		for i, shard := range o.Shards {
-			st.legs[i] = leg{own: c.sites[siteName{pool, shard}], cost: st.cost / time.Duration(len(o.Shards))}
+			st.legs[i] = leg{own: c.sites[siteName{pool, shard}]}
 		}
 	case m.Sharded:
-		st.legs = []leg{{own: c.sites[siteName{pool, o.Shard}], cost: st.cost}}
+		st.legs = []leg{{own: c.sites[siteName{pool, o.Shard}]}}
 	default:
-		st.legs = []leg{{own: c.sites[siteName{pool: pool}], cost: st.cost}}
+		st.legs = []leg{{own: c.sites[siteName{pool: pool}]}}
 		if l := &st.legs[0]; m.Or != "" {
 			l.or = c.sites[siteName{pool: spelling.Key(m.Or)}]
 			l.confine(m.OrIsCheaper)
 		}
+	}
+	var own, or *callCost
+	if len(st.legs) > 0 { // All are of one pool.
+		own, or = c.costOf(st.legs[0].own, o.Plan, m.Name), c.costOf(st.legs[0].or, o.Plan, m.Name)
+	}
+	st.cost = cmp.Or(own, or).whole(window(m.CostNs), o.Size)
+	for i := range st.legs {
+		l := &st.legs[i]
+		l.ownCost, l.orCost, l.cost = own, or, st.cost/time.Duration(len(st.legs))
 	}
 	return st
 }

@@ -19,7 +19,7 @@ const (
 	maxStores                     = config.MaxListed
 	maxStages, maxDraws, maxPlans = 16, 8, 1024
 	maxOrderSize, maxBesideCalls  = 32 << 10, 16 << 10
-	maxClientPlans                = 32
+	maxClientPlans, maxCallKinds  = 32, 4096
 	maxJob                        = lanewire.MaxEncoded
 	// stepOverhead is the memory of a step, beyond its bytes.
 	stepOverhead = 256
@@ -31,7 +31,7 @@ const (
 	largeJob = lanewire.LargeFrame
 
 	// Whatever a peer says is held within these.
-	maxWindow               = time.Minute
+	maxWindow, maxNumber    = time.Minute, 1e15
 	maxPriority, maxPace    = 1e12, 100.0
 	leastSpare, maxVariance = 0.01, 1e3
 )
@@ -53,6 +53,18 @@ const (
 	forgetEvery = 20 * time.Millisecond
 	// A host's pace rests on its last few jobs, and is forgotten over paceMemory.
 	paceGain, paceMemory = 0.15, 2 * time.Second
+)
+
+// Costs.
+const (
+	// A cost is fitted again at most every learnEvery.
+	learnEvery = 20 * time.Millisecond
+	// A call starts if it has the chance worthTrying of ending in time. Each call moves the time for that by under quickStep of itself.
+	worthTrying, quickStep = 0.25, 0.05
+	// The usual share of a request in one call rests on about 1/shareGain of them.
+	shareGain = 1.0 / 64
+	// The gap between tests of a cost doubles from firstTestGap to lastTestGap.
+	firstTestGap, lastTestGap = 250 * time.Millisecond, 2 * time.Second
 )
 
 // Plans that work out of the gates' sight.
@@ -118,6 +130,8 @@ const (
 const (
 	// A job is sent to arrive feedAhead before its core is free. That covers a late timer.
 	feedAhead = time.Millisecond
+	// Where the end of a host's work is less sure than that, the next job waits for its word, or for overdueSigmas past the expected end.
+	overdueSigmas = 2
 	// A job goes to the best of fewHosts that are ready. The supply of more hosts than that is summed once in supplyLasts.
 	fewHosts, supplyLasts = 16, time.Millisecond
 	// feedDepth is how many parts that no host will take are passed over.

@@ -77,7 +77,7 @@ func (c *Cell) hostsFor(s *site, p *part) []*Host {
 		return s.hostsOf(func(version string) bool { return version == drawn })
 	}
 	// The first part decides for its siblings, so its version needs the cores to finish them all.
-	rounds := max(math.Floor(float64(p.finishBy.Sub(c.now))/float64(max(p.cost, 1))), 1)
+	rounds := max(math.Floor(float64(p.finishBy.Sub(c.now))/float64(max(p.costAt(s).mean, 1))), 1)
 	needed := min(math.Round(1/p.Share)/rounds, most)
 	return s.hostsOf(func(version string) bool { return cores[version] >= needed })
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/spelling"
+	"github.com/lanternfeed/ebb/internal/cost"
 	"github.com/lanternfeed/ebb/internal/value/feature"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -44,6 +45,7 @@ type plan struct {
 	salt    uint64
 	class   float64 // of a request of size 1 with a millisecond to run in
 	chances [Classes]chance
+	charged cost.Curve
 	uses    []Use
 	draws   []CapUse
 	sharing *sharing // nil unless the terms allow it
@@ -161,7 +163,7 @@ func priceOf(price float64, closed bool) float64 {
 }
 
 func (c *Compiled) compilePlan(t *pb.PlanTerms) plan {
-	p := plan{Plan: Plan{Name: t.Name, Version: t.Version}, terms: t, salt: hash(t.Name)}
+	p := plan{Plan: Plan{Name: t.Name, Version: t.Version}, terms: t, salt: hash(t.Name), charged: cost.CurveOf(t.Charged, 1)}
 	var pathMs float64
 	for _, s := range t.Stages {
 		fansOut := s.Kind == AllShards

@@ -249,13 +249,13 @@ func (r *round) open(plans uint16) uint16 {
 
 func (r *round) stake(plan int, first *token.Assignment) Stake {
 	bar, rest := r.bid.segment.Bar, r.bid
-	s := Stake{Charge: r.bid.Size*r.charges[plan] + bar}
+	s := Stake{Charge: r.bid.Charged(plan)*r.charges[plan] + bar}
 	rest.Plans &= r.terms.secondChoices(first)
 	if second := r.terms.Best(&rest, &r.charges, bar); second >= 0 {
 		o := &r.bid.Options[second]
 		s.Second = (o.Gain - r.bid.Charged(second)*r.charges[second] - bar) * o.Served
 		for _, st := range r.terms.plans[second].Stages {
-			s.SecondCost += time.Duration(float64(st.Cost) * r.bid.Size)
+			s.SecondCost += time.Duration(float64(st.Cost) * r.bid.Charged(second))
 		}
 	}
 	return s

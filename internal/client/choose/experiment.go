@@ -78,7 +78,7 @@ func (r *round) toss(d *Decision, endpoint string, winner int, reason Reason) {
 			d.Plan, d.Reason = nil, Holdout
 		}
 	case a.Treated:
-		r.attempt(d, candidate, max(o.queued(), p.terms.ExploreBid*r.bid.Size, math.SmallestNonzeroFloat32))
+		r.attempt(d, candidate, max(o.queued(), p.terms.ExploreBid*r.bid.Charged(candidate), math.SmallestNonzeroFloat32))
 	case winner >= 0:
 		d.About = r.terms.plans[winner].Name
 	}

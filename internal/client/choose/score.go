@@ -161,7 +161,7 @@ func (c *Compiled) weigh(in *Input, cohort uint16, trim float64, rnd uint64, b *
 	if b.Allowed <= 0 {
 		return NoCutoff
 	}
-	hurry := halfOctaves(b.Size * float64(time.Millisecond) / float64(b.Allowed))
+	hurry := b.Size * float64(time.Millisecond) / float64(b.Allowed)
 	var hints hintSet
 	hints.gather(c, in, b.segment)
 	b.Plans = c.offered(in, cohort)
@@ -172,7 +172,8 @@ func (c *Compiled) weigh(in *Input, cohort uint16, trim float64, rnd uint64, b *
 		if b.model != nil && value > 0 {
 			value *= b.model.Uplift(i, &b.features)
 		}
-		x := p.class + hurry
+		surcharge := p.surcharge(b.Size)
+		x := p.class + halfOctaves(hurry*(1+surcharge))
 		if x > Classes-1 {
 			x = Classes - 1
 		} else if !(x > 0) {
@@ -182,7 +183,7 @@ func (c *Compiled) weigh(in *Input, cohort uint16, trim float64, rnd uint64, b *
 		odds, along := &p.chances[class], x-float64(class)
 		o := &b.Options[i]
 		o.Value, o.Gain, o.Served, o.Class = value, 0, odds.served+odds.servedStep*along, int(x+0.5)
-		o.surcharge, o.meanGain, o.reach, o.luck = p.surcharge(b.Size), 0, 0, 0
+		o.surcharge, o.meanGain, o.reach, o.luck = surcharge, 0, 0, 0
 		if o.hint, o.shift = hints.hints[i], shift; worth.Ceiling > 0 {
 			rnd = rnd*6364136223846793005 + 1442695040888963407
 			dither := leastDither

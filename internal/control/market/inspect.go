@@ -54,7 +54,7 @@ func (m *Market) Targets(plan int) (all float64, segments []*pb.SegmentStatus) {
 	return min(all, 1), segments
 }
 
-// PricesOut reports whether no request gets a plan at its stated size, though some would if it cost less. m may be nil.
+// PricesOut reports whether no request gets a plan, though some would if it cost less. m may be nil.
 func (m *Market) PricesOut(plan int) (wanted bool) {
 	if m == nil {
 		return false
@@ -72,7 +72,7 @@ func (m *Market) PricesOut(plan int) (wanted bool) {
 				bar := m.terms.Segments[b.Segment].Bar
 				return m.compiled.Best(&b.Bid, at, bar) == plan || m.compiled.Dark(&b.Bid, at, bar) == plan
 			}
-			if b.Charged(plan) > b.Size || !gets(&free) {
+			if !gets(&free) {
 				continue
 			}
 			if gets(&charges) {

@@ -154,20 +154,6 @@ func (m *Market) Offered(plan int) (share float64, rivals uint16) {
 	return share, rivals
 }
 
-// SizeMix is the requests a second that could get a plan, by class of size. m may be nil.
-func (m *Market) SizeMix(plan int) (mix [choose.SizeClasses]float64) {
-	if m == nil {
-		return mix
-	}
-	rate := m.rate()
-	for i := range m.bids {
-		if b := &m.bids[i]; b.Plans&(1<<plan) != 0 {
-			mix[choose.SizeClass(b.Size)] += b.share * rate
-		}
-	}
-	return mix
-}
-
 // rate is the requests a second of all zones.
 func (m *Market) rate() (sum float64) {
 	for _, z := range m.zones {

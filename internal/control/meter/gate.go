@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/stripe"
-	"github.com/lanternfeed/ebb/internal/client/choose"
+	"github.com/lanternfeed/ebb/internal/cost"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -33,23 +33,42 @@ func (g *Gate) Baseline(took time.Duration, quiet bool) {
 	s.Unlock()
 }
 
-// Extra counts one part that the gate began: its share of a request of size 1,
-// and the CPU time that it took. finished is false if it failed or was dropped.
+// Extra counts a stage of a request of some size, and the CPU time that it took. finished is false if it failed or was dropped.
 func (g *Gate) Extra(plan, stage string, units float64, cpu time.Duration, finished bool) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.health.count(ownName(plan), finished)
-	g.work.addExtra(plan, stage, units, cpu, finished)
+	g.Part(plan, stage, unsplit(units, cpu, finished))
 }
 
-func (t *gateTally) addExtra(plan, stage string, units float64, cpu time.Duration, finished bool) {
-	if finished {
-		t.addStage(ownName(plan), ownName(stage), stageTally{units: units, seconds: cpu.Seconds()}).
-			addSize(uint32(choose.SizeClass(units)), units, cpu.Seconds())
-	} else {
-		t.addStage(ownName(plan), ownName(stage), stageTally{lost: cpu.Seconds()})
+// Part is a share of a request's stage that a gate began.
+type Part struct {
+	// Units is the request's size, times Share.
+	Units, Share float64
+	CPU          time.Duration
+	Finished     bool
+	// Whole is what an unfinished part would have taken in all, or 0 if that is not known.
+	Whole time.Duration
+}
+
+func unsplit(units float64, cpu time.Duration, finished bool) Part {
+	return Part{Units: units, Share: 1, CPU: cpu, Finished: finished}
+}
+
+// Part is Extra for work that may be split.
+func (g *Gate) Part(plan, stage string, p Part) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.health.count(ownName(plan), p.Finished)
+	g.work.addExtra(plan, stage, p)
+}
+
+func (t *gateTally) addExtra(plan, stage string, p Part) {
+	work := stageTally{lost: p.CPU.Seconds()}
+	if p.Finished {
+		work, p.Whole = stageTally{units: p.Units, seconds: p.CPU.Seconds()}, p.CPU
 	}
-	t.use.extra += cpu.Seconds()
+	if into := t.addStage(ownName(plan), ownName(stage), work); p.Finished || p.Whole > 0 {
+		into.costs.Add(p.Units/p.Share, p.Share, p.Whole)
+	}
+	t.use.extra += p.CPU.Seconds()
 }
 
 // Drawn counts a draw on a cap, granted or not.
@@ -96,9 +115,8 @@ type (
 	useTally     struct{ total, baseline, usable, extra, surplus, stolen, squeezed, calls, bytes, trips float64 }
 	stageTally   struct {
 		units, seconds, lost float64
-		sizes                table[uint32, sizeTally]
+		costs                cost.Samples
 	}
-	sizeTally struct{ units, seconds float64 }
 	drawTally struct{ wanted, got, squares, calls, logs float64 }
 )
 
@@ -108,14 +126,6 @@ func (t *gateTally) addStage(plan, stage string, s stageTally) *stageTally {
 	into.seconds += amount(s.seconds)
 	into.lost += amount(s.lost)
 	return into
-}
-
-func (t *stageTally) addSize(class uint32, units, seconds float64) {
-	if class < choose.SizeClasses {
-		into := findOrAdd(&t.sizes, class, choose.SizeClasses)
-		into.units += amount(units)
-		into.seconds += amount(seconds)
-	}
 }
 
 func (t *gateTally) addDraw(capName string, d drawTally) {
@@ -131,10 +141,7 @@ func (t *gateTally) merge(r *pb.GateReport) {
 	t.active.MergeProto(r.GetActive())
 	for _, s := range r.GetStages() {
 		if len(s.Plan) <= MaxName && len(s.Stage) <= MaxName {
-			into := t.addStage(s.Plan, s.Stage, stageTally{units: s.Units, seconds: s.Seconds, lost: s.LostSeconds})
-			for _, size := range s.Sizes {
-				into.addSize(size.SizeClass, size.Units, size.Seconds)
-			}
+			t.addStage(s.Plan, s.Stage, stageTally{units: s.Units, seconds: s.Seconds, lost: s.LostSeconds}).costs.Merge(s.Costs)
 		}
 	}
 	for _, d := range r.GetDraws() {
@@ -146,10 +153,7 @@ func (t *gateTally) report() *pb.GateReport {
 	return &pb.GateReport{
 		Use: t.use.report(), Quiet: t.quiet.Proto(), Active: t.active.Proto(),
 		Stages: list(&t.stages, func(k [2]string, s *stageTally) *pb.StageWork {
-			sizes := list(&s.sizes, func(class uint32, w *sizeTally) *pb.SizeWork {
-				return &pb.SizeWork{SizeClass: class, Units: w.units, Seconds: w.seconds}
-			})
-			return &pb.StageWork{Plan: k[0], Stage: k[1], Units: s.units, Seconds: s.seconds, LostSeconds: s.lost, Sizes: sizes}
+			return &pb.StageWork{Plan: k[0], Stage: k[1], Units: s.units, Seconds: s.seconds, LostSeconds: s.lost, Costs: s.costs.Proto()}
 		}),
 		Draws: list(&t.draws, func(name string, d *drawTally) *pb.CapDraw {
 			return &pb.CapDraw{Cap: name, Wanted: d.wanted, Got: d.got, Squares: d.squares, Calls: d.calls, Logs: d.logs}

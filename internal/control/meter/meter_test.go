@@ -137,7 +137,7 @@ func TestGatesMergeByPoolAndShard(t *testing.T) {
 			Use: use(3), Active: &pb.Sketch{Buckets: []uint32{bucketOf(4 * ms)}, Counts: []uint64{3}},
 			Stages: []*pb.StageWork{{
 				Plan: "deep", Stage: "fetch", Units: 1.5, Seconds: 0.75, LostSeconds: 0.375,
-				Sizes: []*pb.SizeWork{{SizeClass: uint32(choose.SizeClass(0.5)), Units: 1.5, Seconds: 0.75}},
+				Costs: []*pb.CostBand{{Count: 3, Size: 1.5, Seconds: 0.75, SizeSquared: 0.75, SizeSeconds: 0.375, SecondsSquared: 0.1875}},
 			}},
 			Draws: []*pb.CapDraw{{Cap: "rows", Wanted: 30, Got: 12}},
 		},

@@ -73,7 +73,7 @@ func (c *Client) Work(pool, plan, stage string, units float64, took time.Duratio
 	g := &c.gateless
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	entry(&g.pools, pool, maxEntries).addExtra(plan, stage, units, took, finished)
+	entry(&g.pools, pool, maxEntries).addExtra(plan, stage, unsplit(units, took, finished))
 }
 
 // Use accounts for the process's own cores, as part of a local pool.

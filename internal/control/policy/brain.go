@@ -287,7 +287,8 @@ func (b *Brain) learn(now mono.Time, elapsed time.Duration) {
 		c.learn(elapsed, r)
 	}
 	for i, p := range b.plans {
-		b.spend(p, elapsed, r, b.learnCosts(i, elapsed, r))
+		b.learnCosts(i, elapsed, r)
+		b.spend(p, elapsed, r)
 		b.chargeLimit(p, elapsed, p.learnUse(elapsed, r))
 		p.learnChances(elapsed, r.GetClients(), b.inOutage(now, p))
 	}

@@ -3,41 +3,80 @@ package policy
 import (
 	"math"
 	"slices"
+	"strconv"
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/client/choose"
+	"github.com/lanternfeed/ebb/internal/cost"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
-// stageCost is a stage's CPU time per unit of size.
+// stageCost is a stage's CPU time.
 //
-// A cost that is too high keeps the stage from running, and so from being measured again.
-// It is therefore doubted more and more while the plan is refused or priced out, and none of it runs.
+// A cost that is too high may price the plan out, and so keep it from being measured again.
+// It is therefore doubted more and more while that lasts, down to the declared one, or further if it has never been measured.
 type stageCost struct {
-	units, seconds float64
-	// unmeasured is how long that has lasted, and doubt the share of the cost that is taken off for it.
+	bySize cost.Model
+	// measured is the mean for a unit of size. It begins as declared.
+	measured float64
+	// unmeasured is how long it has been priced out, and doubt the share of the cost that is taken off for that.
 	unmeasured time.Duration
 	doubt      float64
 }
 
-func (c *stageCost) measured() float64 { return c.seconds / c.units }
+func (c *stageCost) perUnit() float64 { return c.measured * (1 - c.doubt) }
 
-func (c *stageCost) perUnit() float64 { return c.measured() * (1 - c.doubt) }
-
-// add takes finished work.
-func (c *stageCost) add(units, seconds float64) {
-	if c.doubt > 0 { // Stale evidence counts for no more than a declared cost does.
-		weight := min(c.units, units, 1)
-		c.units, c.seconds = weight, weight*c.perUnit()
+// add takes a step's work.
+func (c *stageCost) add(elapsed time.Duration, w *measuredWork) {
+	if c.doubt > 0 || w.samples.Empty() {
+		c.bySize = cost.Model{}
 	}
-	*c = stageCost{units: c.units + units, seconds: c.seconds + seconds}
+	if c.bySize.Learn(elapsed, &w.samples); c.bySize.Known() {
+		c.measured = c.bySize.PerUnit()
+	} else { // Gates and relays of 0.5 send no samples.
+		c.measured = w.seconds/w.units + (c.perUnit()-w.seconds/w.units)*fade(elapsed, costMemory)
+	}
+	c.unmeasured, c.doubt = 0, 0
 }
 
 // wait lowers a cost that has gone unmeasured for longer than it is trusted, to no less than least.
 func (c *stageCost) wait(elapsed, trusted time.Duration, least float64) {
 	if c.unmeasured += elapsed; c.unmeasured > trusted && c.perUnit() > least {
-		c.doubt = min(1-max(c.perUnit()*fade(elapsed, costDoubt), least)/c.measured(), mostCostDoubt)
+		c.doubt = 1 - max(c.perUnit()*fade(elapsed, costDoubt), least)/c.measured
 	}
+}
+
+// curve is the stage's cost by a request's size, before any doubt.
+func (c *stageCost) curve(declared time.Duration) cost.Curve {
+	if !c.bySize.Known() {
+		return cost.Proportional(c.measured)
+	}
+	return c.bySize.Curve(min(declared.Seconds(), c.measured))
+}
+
+// charged is the size that a request pays for, by its own. That times the stages' costs per unit is what the request costs.
+func (p *plan) charged() (sum cost.Curve) {
+	for j, stage := range p.Stages {
+		c := &p.costs[j]
+		sum = sum.Plus(c.curve(stage.Cost), (1-c.doubt)*1e3/p.stagesMs())
+	}
+	return sum
+}
+
+func (p *plan) stageStatus(j int) *pb.StageStatus {
+	stage, c := p.Stages[j], &p.costs[j]
+	s := &pb.StageStatus{Name: stage.Name, Pool: stage.Pool, DeclaredMs: millis(stage.Cost), LearnedMs: p.costMs(j)}
+	if c.bySize.Known() {
+		toMs, usual := 1e3*(1-c.doubt), c.bySize.UsualSize()
+		fixed, perUnit := c.bySize.Line()
+		s.LearnedMs, s.FixedMs, s.PerSizeMs, s.Spread = rough(toMs*c.curve(stage.Cost).At(usual)/usual), rough(toMs*fixed), rough(toMs*perUnit), rough(c.bySize.Spread())
+	}
+	return s
+}
+
+// rough keeps three digits, since no cost is known better.
+func rough(x float64) float64 {
+	x, _ = strconv.ParseFloat(strconv.FormatFloat(x, 'g', 3, 64), 64)
+	return x
 }
 
 // stagesMs is the CPU time of all stages, per unit of size.
@@ -65,51 +104,33 @@ func (p *plan) hasLearnedCost(pool string) bool {
 	return false
 }
 
-// learnCosts takes a step's reports for the i'th plan. It returns the CPU seconds of finished work
-// that the stages' costs leave out.
-func (b *Brain) learnCosts(i int, elapsed time.Duration, r *pb.Report) (apart float64) {
-	p, mix := b.plans[i], sizeMix(b.market.SizeMix(i))
-	if mix.usual() > 0 {
-		p.mix = mix
-	}
-	if finished, size := p.finishedIn(r.GetClients()); finished > 0 { // Gates report more often than clients, so this stands in between.
-		p.finishedClass = choose.SizeClass(size / finished)
-	}
-	sized, lost := p.stageWork(r)
-	work, apart := p.sortBySize(elapsed, &sized)
-	p.noteRefusals(elapsed, r.GetClients())
-	// Only refusals and prices can be the cost's doing. It outlasts a stop, a lull, an outage or a closed cap.
-	ran := slices.ContainsFunc(work, func(w stageWork) bool { return w.units > 0 })
-	kept := !ran && (p.refusedFor > 0 || p.Mode >= pb.PlanMode_PLAN_MODE_DARK && b.traffic.sinceRequest <= 2*step && b.market.PricesOut(i))
+// learnCosts takes a step's reports for the i'th plan.
+func (b *Brain) learnCosts(i int, elapsed time.Duration, r *pb.Report) {
+	p := b.plans[i]
+	work := p.measuredWork(r)
+	// Only prices can be the cost's doing, since dispatchers go by their own. It outlasts a stop, a lull, an outage or a closed cap.
+	ran := slices.ContainsFunc(work, measuredWork.ran)
+	pricedOut := !ran && p.Mode >= pb.PlanMode_PLAN_MODE_DARK && b.traffic.sinceRequest <= 2*step && b.market.PricesOut(i)
 	trusted := costTrusted
 	if !math.IsInf(b.cutTo(p), 1) || slices.ContainsFunc(b.pools, func(on *pool) bool { return on.cutBy != pb.HarmTest_HARM_TEST_NONE && p.runsOn(on.Name) }) {
 		trusted = costTrustedInCut
 	}
-	remembered := costUnits * min(choose.SizeOfClass(p.mix.usual()), 1)
-	for j, w := range work {
-		c := &p.costs[j]
-		keep := min(max(fade(elapsed, costMemory), remembered/c.units), 1)
-		c.units, c.seconds = c.units*keep, c.seconds*keep
-		switch {
-		case w.units > 0:
-			c.add(w.units, w.seconds)
-		case lost[j] > 0: // It had its chance, and did not finish.
+	for j := range work {
+		switch w, c := &work[j], &p.costs[j]; {
+		case w.ran():
+			c.add(elapsed, w)
+		case w.lost > 0: // It had its chance, and did not finish.
 			c.unmeasured, c.doubt = 0, 0
-		case kept && p.refusedFor > 0 && p.tooTight:
-			c.wait(elapsed, trusted, 0)
-		case kept:
+		case pricedOut && c.bySize.Known():
 			c.wait(elapsed, trusted, p.Stages[j].Cost.Seconds())
+		case pricedOut:
+			c.wait(elapsed, trusted, p.Stages[j].Cost.Seconds()/mostOverstated)
 		}
 	}
-	return apart
 }
 
-// stageWork is finished work of one stage.
+// stageWork is work of one stage.
 type stageWork struct{ units, seconds float64 }
-
-func (w *stageWork) add(more stageWork) {
-	w.units, w.seconds = w.units+more.units, w.seconds+more.seconds
-}
 
 // follow adds recent work, if there is any, and fades the rest.
 func (w *stageWork) follow(elapsed time.Duration, recent stageWork) {
@@ -118,54 +139,25 @@ func (w *stageWork) follow(elapsed time.Duration, recent stageWork) {
 	}
 }
 
-// sizedWork is by class of size, and then by stage. A class with no work is nil.
-type sizedWork [choose.SizeClasses][]stageWork
+// measuredWork is what gates told of one stage in a step. lost is the CPU seconds of work that did not finish.
+type measuredWork struct {
+	stageWork
+	samples cost.Samples
+	lost    float64
+}
 
-// stageWork is what gates finished, and the CPU seconds that each stage lost.
-func (p *plan) stageWork(r *pb.Report) (work sizedWork, lost []float64) {
-	lost = make([]float64, len(p.Stages))
-	add := func(class, stage int, units, seconds float64) {
-		if work[class] == nil {
-			work[class] = make([]stageWork, len(p.Stages))
-		}
-		work[class][stage].add(stageWork{units, seconds})
-	}
+func (w measuredWork) ran() bool { return w.units > 0 || !w.samples.Empty() }
+
+func (p *plan) measuredWork(r *pb.Report) []measuredWork {
+	all := make([]measuredWork, len(p.Stages))
 	for _, pool := range r.GetPools() {
 		for _, w := range pool.Gates.GetStages() {
-			j := p.stageOf(w)
-			if j < 0 || w.Plan != p.Name {
-				continue
-			}
-			lost[j] += w.LostSeconds
-			for _, s := range w.Sizes {
-				add(int(s.SizeClass), j, s.Units, s.Seconds)
+			if j := p.stageOf(w); j >= 0 && w.Plan == p.Name {
+				into := &all[j]
+				into.units, into.seconds, into.lost = into.units+w.Units, into.seconds+w.Seconds, into.lost+w.LostSeconds
+				into.samples.Merge(w.Costs)
 			}
 		}
 	}
-	return work, lost
-}
-
-// finishedIn returns how many of the plan's attempts finished in time, and their size in all.
-func (p *plan) finishedIn(r *pb.ClientReport) (count, size float64) {
-	for _, e := range r.GetEndings() {
-		if reason := choose.Reason(e.Reason); e.Plan == p.Name && (reason == choose.Enhanced || reason == choose.Dark) {
-			count, size = count+float64(e.Count), size+e.Size
-		}
-	}
-	return count, size
-}
-
-// noteRefusals sets refusedFor and tooTight.
-func (p *plan) noteRefusals(elapsed time.Duration, r *pb.ClientReport) {
-	var refused, tight uint64
-	for _, a := range r.GetAttempts() {
-		if a.Plan == p.Name {
-			if refused += a.Refused; choose.Tightness(int(a.Class)) >= refusedTightness {
-				refused, tight = refused+a.Late, tight+a.Refused+a.Late // A booked plan that is dropped counts as late.
-			}
-		}
-	}
-	if p.refusedFor = max(p.refusedFor-elapsed, 0); refused > 0 {
-		p.refusedFor, p.tooTight = refusalLasts, 2*tight > refused
-	}
+	return all
 }

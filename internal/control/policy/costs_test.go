@@ -5,19 +5,26 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/client/choose"
+	"github.com/lanternfeed/ebb/internal/cost"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
-// refusing has one plan, whose attempts are refused if they are said to take longer than the cutoff.
+// refusing has one plan, whose attempts are refused if they are said to take longer than the cutoff, but for one a second.
 func refusing(t *testing.T, declared string) *world {
 	w := newWorld(t, noLevers+"plans:\n  big: {uses: {spot: "+declared+"}, mode: live}")
 	w.rate, w.hints = 200, nil
+	var tested mono.Time
 	w.ending = func(_ *choose.Input, d choose.Decision) choose.Reason {
-		if d.Plan.Stages[0].Cost > d.Cutoff {
+		if d.Plan.Stages[0].Cost <= d.Cutoff {
+			return choose.Enhanced
+		}
+		if w.now.Sub(tested) < time.Second {
 			return choose.Refused
 		}
+		tested = w.now
 		return choose.Enhanced
 	}
 	return w
@@ -61,12 +68,16 @@ func TestTinyRequestsTeachNoCost(t *testing.T) {
 	t.Parallel()
 	w := refusing(t, "8ms")
 	w.run(5 * time.Second)
+	var tiny cost.Samples
+	for range 100 {
+		tiny.Add(0.001, 1, 8*time.Millisecond)
+	}
 	for range 10 {
 		w.brain.learnCosts(0, step, &pb.Report{
 			Clients: &pb.ClientReport{Endings: []*pb.EndingCount{{Plan: "big", Reason: uint32(choose.Enhanced), Count: 100, Size: 0.1}}},
 			Pools: []*pb.PoolReport{{Name: "spot", Gates: &pb.GateReport{Stages: []*pb.StageWork{{
 				Plan: "big", Stage: "spot", Units: 0.1, Seconds: 0.8,
-				Sizes: []*pb.SizeWork{{SizeClass: uint32(choose.SizeClass(0.001)), Units: 0.1, Seconds: 0.8}},
+				Costs: tiny.Proto(),
 			}}}}},
 		})
 	}
@@ -86,7 +97,7 @@ func newSized(t *testing.T, text string, draw func(w *world) float64, real func(
 	s.setCores("spot", 1)
 	s.size = func() float64 { return draw(s.world) }
 	s.ending = func(in *choose.Input, d choose.Decision) choose.Reason {
-		if float64(d.Plan.Stages[0].Cost)*in.Size > float64(d.Cutoff) {
+		if float64(d.Plan.Stages[0].Cost)*cost.CurveOf(d.Terms.Terms().Plans[0].Charged, 1).At(in.Size) > float64(d.Cutoff) {
 			return choose.Refused
 		}
 		declared := s.cfg.Plans[0].Stages[0].Cost
@@ -182,7 +193,7 @@ func TestADarkPlanThatItsCostPricesOutIsMeasuredAgain(t *testing.T) {
 	w := newWorld(t, noLevers+"plans: {big: {uses: {spot: 2ms}, mode: dark}, next: {uses: {spot: 4ms}, mode: dark}}")
 	w.rate, w.hints = 400, nil
 	w.setCores("spot", 1)
-	w.brain.plans[0].costs[0].seconds = 0.03
+	w.brain.plans[0].costs[0].measured = 0.03
 	w.run(12 * time.Second)
 	w.within("the cost", w.status("big").Stages[0].LearnedMs, 1.9, 2.2)
 }

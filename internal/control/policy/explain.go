@@ -109,12 +109,12 @@ func closedShare(shares map[cause]float64) (closed float64) {
 func unchosenCauses(plan string, recent *recentEndings, shares map[cause]float64) {
 	unchosen := map[cause]float64{
 		{"gates", plan, noHostText}: max(recent.share("", choose.NoCapacity)-closedShare(shares), 0),
-		{"lease", "", "These clients hold no lease, or one that is about to end."}:          recent.share("", choose.NoLease),
-		{"caller", "", "These clients have extra work switched off."}:                       recent.share("", choose.Off),
-		{"ramping", "", "These clients are phasing extra work in under a new lease."}:       recent.share("", choose.Ramping),
-		{"starved", "", "These clients are short of CPU, and hold their own plans back."}:   recent.share("", choose.Starved),
+		{"lease", "", "These clients hold no lease, or one that is about to end."}:                                                        recent.share("", choose.NoLease),
+		{"caller", "", "These clients have extra work switched off."}:                                                                     recent.share("", choose.Off),
+		{"ramping", "", "These clients are phasing extra work in under a new lease."}:                                                     recent.share("", choose.Ramping),
+		{"starved", "", "These clients are short of CPU, and hold their own plans back."}:                                                 recent.share("", choose.Starved),
 		{"crowded", "", "These clients have no room to hold more replies for their plans. If they have workers to spare, state MaxHeld."}: recent.share("", choose.Crowded),
-		{"quiet", "", "These began in a quiet period, which tests for harm."}:               recent.share("", choose.Quiet),
+		{"quiet", "", "These began in a quiet period, which tests for harm."}:                                                             recent.share("", choose.Quiet),
 	}
 	var all float64
 	for _, share := range unchosen {

@@ -113,7 +113,7 @@ func (b *Brain) restore(now mono.Time, s *pb.PolicyState) {
 func (p *plan) restore(t *pb.PlanTerms) {
 	for i, stage := range p.Stages {
 		if saved := named(t.GetStages(), stage.Name); saved.GetCostMs() > 0 {
-			p.costs[i] = stageCost{units: costUnits, seconds: costUnits * saved.CostMs / 1e3}
+			p.costs[i] = stageCost{measured: saved.CostMs / 1e3}
 		}
 	}
 	p.forwarding.restore(t, p.stagesMs())

@@ -19,16 +19,9 @@ type plan struct {
 	users   choose.Ramp
 	costs   []stageCost // by stage
 	classes [choose.Classes]attempts
-	// refusedFor is how much longer the latest refusals count. tooTight says that most of
-	// them had too little time for their cost.
-	refusedFor time.Duration
-	tooTight   bool
 
-	mix           sizeMix // the latest that had any requests
-	finishedClass int     // of the mean size of the latest requests to finish
-	bySize        [choose.SizeClasses]*classWork
-	forwarding    forwarding
-	use           use
+	forwarding forwarding
+	use        use
 	// onCores is the core-seconds, for each second of its latest work.
 	onCores stageWork
 
@@ -50,7 +43,7 @@ type attempts struct{ finished, late, refused float64 }
 func newPlan(c config.Plan) *plan {
 	p := &plan{Plan: c, costs: make([]stageCost, len(c.Stages))}
 	for i, s := range c.Stages {
-		p.costs[i] = stageCost{units: 1, seconds: s.Cost.Seconds()}
+		p.costs[i] = stageCost{measured: s.Cost.Seconds()}
 	}
 	return p
 }
@@ -61,7 +54,6 @@ func (p *plan) adopt(c config.Plan) bool {
 	}
 	if !reflect.DeepEqual(c.Stages, p.Stages) {
 		p.costs, p.forwarding, p.use = newPlan(c).costs, forwarding{}, use{}
-		clear(p.bySize[:])
 	}
 	if !slices.EqualFunc(c.Stages, p.Stages, func(a, b config.Stage) bool { return a.Pool == b.Pool && a.Or == b.Or }) {
 		p.allowance, p.tested = governor.Allowance{}, 0
@@ -140,7 +132,7 @@ func (p *plan) chances() (finish, served []float32) {
 }
 
 func (p *plan) terms(users float64) *pb.PlanTerms {
-	t := &pb.PlanTerms{Name: p.Name, Version: p.Version, Mode: p.Mode, Users: users, Surcharges: p.surcharges()}
+	t := &pb.PlanTerms{Name: p.Name, Version: p.Version, Mode: p.Mode, Users: users, Charged: p.charged().Proto()}
 	t.Finish, t.Served = p.chances()
 	// Only running a plan shows whether it splits its work, so a forecast must not count on that.
 	for i := range t.Finish {

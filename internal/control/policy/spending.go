@@ -41,8 +41,8 @@ func (b *Brain) coreShare(name string) float64 {
 	return 1
 }
 
-// spend counts what a plan cost in a step. apart is what [Brain.learnCosts] returned.
-func (b *Brain) spend(p *plan, elapsed time.Duration, r *pb.Report, apart float64) {
+// spend counts what a plan cost in a step.
+func (b *Brain) spend(p *plan, elapsed time.Duration, r *pb.Report) {
 	var spent recentSpending
 	var finished, finishedOnCores float64
 	keep := fade(elapsed, statusMemory)
@@ -63,9 +63,7 @@ func (b *Brain) spend(p *plan, elapsed time.Duration, r *pb.Report, apart float6
 	perUnit := share * p.stagesMs() / 1e3 * (1 + p.forwarding.share())
 	replies, served, unserved := p.sizesServed(b.cfg, r.GetClients())
 	spent.delivered, spent.unserved, p.replies = served*perUnit, unserved*perUnit, p.replies+replies
-	if p.Mode == pb.PlanMode_PLAN_MODE_LIVE {
-		spent.delivered += share * apart
-	} else {
+	if p.Mode != pb.PlanMode_PLAN_MODE_LIVE {
 		spent.unserved = spent.used
 	}
 	p.recent = recentSpending{

@@ -121,8 +121,8 @@ func (b *Brain) planStatus(i int, recent *recentEndings) *pb.PlanStatus {
 		}
 	}
 	s.Coverage = recent.share(p.Name, choose.Enhanced)
-	for j, stage := range p.Stages {
-		s.Stages = append(s.Stages, &pb.StageStatus{Name: stage.Name, Pool: stage.Pool, DeclaredMs: millis(stage.Cost), LearnedMs: p.costMs(j)})
+	for j := range p.Stages {
+		s.Stages = append(s.Stages, p.stageStatus(j))
 	}
 	if m := b.market.For(i); m != nil {
 		s.Target, s.Segments = m.Targets(i)

@@ -106,11 +106,9 @@ const (
 	priorSpareReserved      = 0.3
 	priorSpareOpportunistic = 0.9
 
-	// A cost rests on the last costMemory of work, or on the last costUnits of it if
-	// that goes further back.
+	// Sums of work rest on the last costMemory.
 	costMemory = time.Second
-	costUnits  = 20
-	// Its use rests on useMemory and useAttempts in the same way. That is longer, since gates and clients report at different times.
+	// A plan's use rests on the last useMemory, or on useAttempts if that goes further back. Gates and clients report at different times.
 	useMemory   = 2 * time.Second
 	useAttempts = 20
 	// Nothing counts for longer than this, or one hung call would keep a limited plan from ever being measured again.
@@ -122,22 +120,12 @@ const (
 	crestMemory, crestChance = 70 * time.Second, 1.25
 	// Even traffic, too, gives some zone or shard evenSkew times its part.
 	evenSkew = 1.2
-	// A stage that has been refused or priced out, and has not run, for costTrusted sees its cost fade, with the memory costDoubt, to the
-	// declared one. It fades further while attempts are as tight as refusedTightness, where dispatchers begin to refuse.
+	// A stage that has been priced out for costTrusted sees its cost fade to the declared one, with the memory costDoubt.
 	costTrusted, costDoubt = 3 * time.Second, 1500 * time.Millisecond
+	// One that has never been measured may be declared mostOverstated times too high.
+	mostOverstated = 1000
 	// A cut for harm starves plans on purpose, and a lower cost would let more attempts past it.
 	costTrustedInCut = 30 * time.Second
-	refusedTightness = 0.7
-	mostCostDoubt    = 1 - 1e-9
-	// A refusal counts for refusalLasts, which bridges a client's reports.
-	refusalLasts = 3 * step
-	// The usual size is the one that usualSizeShare of requests reach. Work that is smallClasses under it
-	// is set apart if it costs wildSmall times as much per unit. Clients tell of a new size within sizeLag.
-	usualSizeShare          = 0.05
-	smallClasses, wildSmall = 2, 8
-	sizeLag                 = 3 * time.Second
-	// A surcharge ends once no work has confirmed it for surchargeLasts.
-	surchargeLasts = 30 * time.Second
 	// Forwarded CPU is forgotten under leastForwarded of the stages' own.
 	leastForwarded = 0.001
 

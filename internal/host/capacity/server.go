@@ -12,7 +12,7 @@ import (
 type Call struct {
 	Stage Stage
 	Units float64
-	// Declared stands for its cost until its stage has been measured.
+	// Declared is what its dispatcher expects it to add to its batch.
 	Declared time.Duration
 
 	sent  mono.Time
@@ -235,7 +235,7 @@ func (s *Server) Alone(now mono.Time, c *Call) time.Duration {
 	if s.inDoubt(now) {
 		return c.Declared
 	}
-	return s.shape.fixed + s.shape.work(c)
+	return s.shape.fixed + c.Declared
 }
 
 // Batching is how dispatchers should gather calls for the server.

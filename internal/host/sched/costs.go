@@ -4,38 +4,33 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/control/meter"
+	"github.com/lanternfeed/ebb/internal/cost"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
-// costs is what each stage has lately taken on this host. It knows of a slow
-// host or a dearer model within a few jobs, long before the controller does.
-type costs map[stageName]*cost
+// A gate learns no costs. It goes by its dispatcher's, and gives that and the leader the samples to learn from.
 
-type stageName struct{ plan, stage string }
-
-type cost struct {
-	perUnit float64 // nanoseconds
-	at      mono.Time
+// countUnfinished tells what a job that had no result shows of its stage's cost. own and used are as in spent.
+// A call that hung counts for only so much, since it says more of its host.
+func (s *Scheduler) countUnfinished(j *item, own, used time.Duration, ranOut bool) {
+	whole, expected := own, window(j.CostNs)
+	if !ranOut {
+		whole = cost.Whole(own, expected, float64(j.Spread))
+	}
+	if whole = min(whole, max(mostOverrun*expected, 2*j.finishBy.Sub(mono.Time(j.Sent)))); whole <= 0 {
+		s.count(j, meter.Part{CPU: used})
+		return
+	}
+	s.count(j, meter.Part{CPU: used, Whole: max(whole+used-own, whole)})
+	if l := j.lane; len(l.unfinished) < mostUnfinished {
+		l.unfinished = append(l.unfinished, &pb.Unfinished{Plan: j.Plan, Stage: j.Stage, Units: j.Units, WholeNs: int64(whole)})
+	}
 }
 
-func (c costs) expect(now mono.Time, t *pb.Job) time.Duration {
-	if known := c[stageName{t.Plan, t.Stage}]; known != nil && now.Sub(known.at) < costMemory {
-		return window(int64(min(known.perUnit*t.Units, float64(maxWindow))))
+func (s *Scheduler) count(j *item, p meter.Part) {
+	if p.Units, p.Share = j.Units, 1; j.Share > 0 && j.Share < 1 {
+		p.Share = float64(j.Share)
 	}
-	return window(t.CostNs)
-}
-
-func (c *costs) learn(now mono.Time, j *item) {
-	name, perUnit := stageName{j.Plan, j.Stage}, float64(j.ran)/j.Units
-	known := (*c)[name]
-	if known == nil || now.Sub(known.at) >= costMemory {
-		if *c == nil || len(*c) >= maxCosts {
-			*c = costs{}
-		}
-		known = &cost{perUnit: perUnit}
-		(*c)[name] = known
-	}
-	// One job that met a hiccup moves the estimate only so far.
-	known.perUnit += (min(perUnit, 2*known.perUnit) - known.perUnit) * costGain
-	known.at = now
+	s.meter.Part(j.Plan, j.Stage, p)
 }

@@ -19,7 +19,7 @@ func (h *health) of(plan string) *record {
 		return &h.gate
 	}
 	if h.plans[plan] == nil {
-		if h.plans == nil || len(h.plans) >= maxCosts {
+		if h.plans == nil || len(h.plans) >= maxPlans {
 			h.plans = map[string]*record{}
 		}
 		h.plans[plan] = new(record)

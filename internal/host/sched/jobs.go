@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/control/meter"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -58,10 +59,8 @@ func (s *Scheduler) Done(now mono.Time, k Key, reply []byte, succeeded bool) {
 	if j == nil {
 		return
 	}
-	own, used := s.spent(now, j, succeeded)
-	if succeeded || j.ran > j.cost {
-		s.costs.learn(now, j)
-	}
+	ranOut := succeeded || j.aborted && now.Sub(j.abortedAt) > heedsWithin
+	own, used := s.spent(now, j, ranOut)
 	if succeeded {
 		s.health.served(now, j.Plan)
 	}
@@ -69,11 +68,14 @@ func (s *Scheduler) Done(now mono.Time, k Key, reply []byte, succeeded bool) {
 		s.meter.Answered(len(reply))
 		s.mention(j, &pb.FromGate{News: pb.JobNews_JOB_NEWS_ANSWERED, Reply: reply, Failed: !succeeded, RanNs: int64(own)})
 	}
-	finished := succeeded && !j.aborted
-	s.meter.Extra(j.Plan, j.Stage, j.Units, used, finished)
-	if finished {
+	if succeeded && !j.aborted {
+		s.count(j, meter.Part{CPU: used, Finished: true})
 		s.totals.Finished++
 	} else {
+		s.countUnfinished(j, own, used, ranOut && s.cfg.Unsliced || succeeded)
+		if j.aborted { // Its dispatcher can only guess when the core is free.
+			j.lane.told = untold
+		}
 		s.totals.Abandoned++
 		s.totals.WastedCPU += used
 	}
@@ -84,7 +86,7 @@ func (s *Scheduler) Done(now mono.Time, k Key, reply []byte, succeeded bool) {
 func (s *Scheduler) WriteOff(now mono.Time) {
 	s.account(now)
 	for _, j := range slices.Concat(s.jobs, s.unanswered) {
-		s.meter.Extra(j.Plan, j.Stage, j.Units, j.ran, false)
+		s.count(j, meter.Part{CPU: j.ran})
 		s.totals.WastedCPU, j.ran = s.totals.WastedCPU+j.ran, 0
 	}
 }
@@ -122,7 +124,7 @@ func (s *Scheduler) runJobs(now mono.Time, free int) {
 		hasCore := s.pinned(j) || free > 0
 		giveUp := j.finishBy
 		if !j.running || !hasCore || s.leaveAt != 0 {
-			giveUp = giveUp.Add(-j.left())
+			giveUp = giveUp.Add(-max(j.left()-window(j.SlackNs), 0))
 		}
 		if !hasCore {
 			giveUp = giveUp.Add(-s.backlog())

@@ -17,6 +17,8 @@ type lane struct {
 	awaited []uint64
 	trip    mono.Trip
 	told    stance
+	// unfinished goes with the next frame.
+	unfinished []*pb.Unfinished
 
 	seenAtPing uint64
 }

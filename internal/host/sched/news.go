@@ -42,6 +42,9 @@ type stance struct {
 	level int
 }
 
+// untold is no host's stance, so a dispatcher that has it is told the true one.
+var untold = stance{intake: -1}
+
 // plenty is the level of a host with mostOpen idle cores or more, which a job's coming or going does not change.
 const plenty = math.MaxInt
 
@@ -109,6 +112,7 @@ func (s *Scheduler) tell(now mono.Time, l *lane, m *pb.FromGate) {
 	m.Clock, m.Intake, m.Seen, m.TripNs = int64(now), l.told.intake, l.seen, int64(l.trip)
 	m.Crowded, m.Awaited = s.crowded && s.leaveAt == 0, slices.Clone(l.awaited)
 	m.Stolen, m.Squeezed = float32(s.starved.stolen), s.starved.squeezed
+	m.Unfinished, l.unfinished = l.unfinished, nil
 	m.Spare = float32(s.usage.spareCores())
 	m.Variance = float32(spread * busy * float64(s.cfg.Cores) * s.usage.callTime().Seconds())
 	if m.Open = uint32(max(0, free-len(s.jobs))); m.Open == 0 {

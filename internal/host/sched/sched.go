@@ -82,7 +82,6 @@ type Scheduler struct {
 	garbage  garbage
 	starved  starvation
 	courtesy courtesy
-	costs    costs
 	pauses   pauses
 	crowded  bool
 	news     news

@@ -218,15 +218,25 @@ func TestAJobThatOnlyWaitsForAnotherIsNotReported(t *testing.T) {
 	h.expect("pause 1", "stuck 2")
 }
 
-func TestASlowHostLearnsToRefuseAndThenTriesAgain(t *testing.T) {
+func TestAJobStartsWithLessTimeThanItsCostOnlyAsFarAsItsSlack(t *testing.T) {
 	h := leased(t, Config{Cores: 1})
-	h.start(1, h.part(1, 5*ms, 100*ms))
-	h.wait(40 * ms)
-	h.done(1)
-	h.send(2, h.part(1, 5*ms, 30*ms))
-	h.expect("refuse 2")
-	h.wait(costMemory)
-	h.start(3, h.part(1, 5*ms, 30*ms))
+	p := h.part(1, 40*ms, 30*ms)
+	p.SlackNs = int64(5 * ms)
+	h.send(1, p)
+	h.expect("refuse 1")
+	p = h.part(1, 40*ms, 30*ms)
+	p.SlackNs = int64(15 * ms)
+	h.start(2, p)
+}
+
+func TestACallThatRunsOnAfterItIsGivenUpTellsItsWholeTime(t *testing.T) {
+	h := leased(t, Config{Cores: 1, Unsliced: true})
+	h.start(1, h.part(1, 10*ms, 20*ms))
+	h.wait(35 * ms)
+	h.Done(h.now, Key{Job: 1}, nil, false)
+	if got := h.told.Unfinished; len(got) != 1 || got[0].WholeNs != int64(35*ms) || h.told.Open != 1 {
+		t.Errorf("the dispatcher was told %v", h.told)
+	}
 }
 
 func TestAGateThatFailsFastRests(t *testing.T) {

@@ -34,17 +34,17 @@ func (s *Scheduler) expect(now mono.Time, j *item) time.Duration {
 	if s.server.Known() {
 		return s.server.Alone(now, j.call)
 	}
-	return s.costs.expect(now, j.Job)
+	return window(j.CostNs)
 }
 
 // A call that fails within heedsWithin of being given up was cut short. Its time says nothing of the server's workers.
 const heedsWithin = 5 * time.Millisecond
 
 // spent returns what a job that has ended cost by itself, and what it used with its share of its batch.
-func (s *Scheduler) spent(now mono.Time, j *item, succeeded bool) (own, used time.Duration) {
+func (s *Scheduler) spent(now mono.Time, j *item, ranOut bool) (own, used time.Duration) {
 	known := s.server.Known()
 	if s.server != nil {
-		own, used = s.server.Answer(now, j.call, succeeded || j.aborted && now.Sub(j.abortedAt) > heedsWithin)
+		own, used = s.server.Answer(now, j.call, ranOut)
 	}
 	if !known || j.ran == 0 {
 		return j.ran, j.ran

@@ -5,6 +5,9 @@ import "time"
 // MaxHeld limits the jobs that a gate holds for each core. Past it, the one of least value goes.
 const MaxHeld = 256
 
+// maxPlans is how many plans' health is remembered.
+const maxPlans = 1024
+
 // mostAwaited is how many overtaken jobs are remembered for one dispatcher.
 const mostAwaited = 64
 
@@ -18,11 +21,8 @@ const (
 	// usageMemory spans many of baseline's busy periods, and still follows a shift in load.
 	usageMemory = time.Second
 
-	// costMemory is how long a learned cost is trusted with no new sample. A gate
-	// that has learned to refuse everything must find out when that is over.
-	costMemory = 500 * time.Millisecond
-	costGain   = 0.2
-	maxCosts   = 1024
+	// A job with no result counts for at most mostOverrun times its cost, or twice the time that it had. A frame tells of at most mostUnfinished.
+	mostOverrun, mostUnfinished = 10, 32
 
 	// budgetBurst is how much unused budget may be saved up.
 	budgetBurst = 250 * time.Millisecond

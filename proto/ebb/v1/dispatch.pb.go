@@ -1562,8 +1562,14 @@ type Job struct {
 	// The plan's value per millisecond of its CPU.
 	Priority float64 `protobuf:"fixed64,6,opt,name=priority,proto3" json:"priority,omitempty"`
 	// The request's size, times the part's share.
-	Units    float64 `protobuf:"fixed64,7,opt,name=units,proto3" json:"units,omitempty"`
-	CostNs   int64   `protobuf:"varint,8,opt,name=cost_ns,json=costNs,proto3" json:"cost_ns,omitempty"`
+	Units float64 `protobuf:"fixed64,7,opt,name=units,proto3" json:"units,omitempty"`
+	// The part's share. Zero counts as 1.
+	Share float32 `protobuf:"fixed32,19,opt,name=share,proto3" json:"share,omitempty"`
+	// How long it should take on this host, and the standard deviation of that as a share of it.
+	CostNs int64   `protobuf:"varint,8,opt,name=cost_ns,json=costNs,proto3" json:"cost_ns,omitempty"`
+	Spread float32 `protobuf:"fixed32,20,opt,name=spread,proto3" json:"spread,omitempty"`
+	// It is worth running even with this much less time than its cost.
+	SlackNs  int64   `protobuf:"varint,21,opt,name=slack_ns,json=slackNs,proto3" json:"slack_ns,omitempty"`
 	Draws    []*Draw `protobuf:"bytes,9,rep,name=draws,proto3" json:"draws,omitempty"`
 	Begun    bool    `protobuf:"varint,10,opt,name=begun,proto3" json:"begun,omitempty"`
 	Sent     int64   `protobuf:"varint,11,opt,name=sent,proto3" json:"sent,omitempty"`
@@ -1667,9 +1673,30 @@ func (x *Job) GetUnits() float64 {
 	return 0
 }
 
+func (x *Job) GetShare() float32 {
+	if x != nil {
+		return x.Share
+	}
+	return 0
+}
+
 func (x *Job) GetCostNs() int64 {
 	if x != nil {
 		return x.CostNs
+	}
+	return 0
+}
+
+func (x *Job) GetSpread() float32 {
+	if x != nil {
+		return x.Spread
+	}
+	return 0
+}
+
+func (x *Job) GetSlackNs() int64 {
+	if x != nil {
+		return x.SlackNs
 	}
 	return 0
 }
@@ -1807,7 +1834,9 @@ type FromGate struct {
 	Stolen   float32 `protobuf:"fixed32,30,opt,name=stolen,proto3" json:"stolen,omitempty"`
 	Squeezed bool    `protobuf:"varint,31,opt,name=squeezed,proto3" json:"squeezed,omitempty"`
 	// Set once the gate has seen its server run calls in batches. A core is then a place for one batch, and ran_ns leaves out fixed_ns.
-	Batching      *Batching `protobuf:"bytes,21,opt,name=batching,proto3" json:"batching,omitempty"`
+	Batching *Batching `protobuf:"bytes,21,opt,name=batching,proto3" json:"batching,omitempty"`
+	// This dispatcher's jobs that have ended with no result since the last frame, if they show what their stages cost.
+	Unfinished    []*Unfinished `protobuf:"bytes,22,rep,name=unfinished,proto3" json:"unfinished,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2017,6 +2046,83 @@ func (x *FromGate) GetBatching() *Batching {
 	return nil
 }
 
+func (x *FromGate) GetUnfinished() []*Unfinished {
+	if x != nil {
+		return x.Unfinished
+	}
+	return nil
+}
+
+// Unfinished names a job as Job does, since its dispatcher may have forgotten it.
+type Unfinished struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Plan  string                 `protobuf:"bytes,1,opt,name=plan,proto3" json:"plan,omitempty"`
+	Stage string                 `protobuf:"bytes,2,opt,name=stage,proto3" json:"stage,omitempty"`
+	Units float64                `protobuf:"fixed64,3,opt,name=units,proto3" json:"units,omitempty"`
+	// How long it took, or should have taken had it not been cut short.
+	WholeNs       int64 `protobuf:"varint,4,opt,name=whole_ns,json=wholeNs,proto3" json:"whole_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Unfinished) Reset() {
+	*x = Unfinished{}
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Unfinished) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Unfinished) ProtoMessage() {}
+
+func (x *Unfinished) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Unfinished.ProtoReflect.Descriptor instead.
+func (*Unfinished) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_dispatch_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Unfinished) GetPlan() string {
+	if x != nil {
+		return x.Plan
+	}
+	return ""
+}
+
+func (x *Unfinished) GetStage() string {
+	if x != nil {
+		return x.Stage
+	}
+	return ""
+}
+
+func (x *Unfinished) GetUnits() float64 {
+	if x != nil {
+		return x.Units
+	}
+	return 0
+}
+
+func (x *Unfinished) GetWholeNs() int64 {
+	if x != nil {
+		return x.WholeNs
+	}
+	return 0
+}
+
 // Batching is how a model server gathers calls, as its gate has measured it.
 type Batching struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2034,7 +2140,7 @@ type Batching struct {
 
 func (x *Batching) Reset() {
 	*x = Batching{}
-	mi := &file_ebb_v1_dispatch_proto_msgTypes[15]
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2046,7 +2152,7 @@ func (x *Batching) String() string {
 func (*Batching) ProtoMessage() {}
 
 func (x *Batching) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_dispatch_proto_msgTypes[15]
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2059,7 +2165,7 @@ func (x *Batching) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batching.ProtoReflect.Descriptor instead.
 func (*Batching) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_dispatch_proto_rawDescGZIP(), []int{15}
+	return file_ebb_v1_dispatch_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Batching) GetSize() uint32 {
@@ -2102,7 +2208,7 @@ type Slice struct {
 
 func (x *Slice) Reset() {
 	*x = Slice{}
-	mi := &file_ebb_v1_dispatch_proto_msgTypes[16]
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2114,7 +2220,7 @@ func (x *Slice) String() string {
 func (*Slice) ProtoMessage() {}
 
 func (x *Slice) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_dispatch_proto_msgTypes[16]
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2127,7 +2233,7 @@ func (x *Slice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slice.ProtoReflect.Descriptor instead.
 func (*Slice) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_dispatch_proto_rawDescGZIP(), []int{16}
+	return file_ebb_v1_dispatch_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Slice) GetCap() string {
@@ -2291,7 +2397,7 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\x04ping\x18\x04 \x01(\bR\x04ping\x12\x1d\n" +
 	"\n" +
 	"blame_plan\x18\x05 \x01(\tR\tblamePlan\x12+\n" +
-	"\agranted\x18< \x01(\v2\x11.ebb.v1.CallGrantR\agranted\"\xea\x04\n" +
+	"\agranted\x18< \x01(\v2\x11.ebb.v1.CallGrantR\agranted\"\xb3\x05\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04pool\x18\x02 \x01(\tR\x04pool\x12\x14\n" +
@@ -2299,8 +2405,11 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\x04plan\x18\x04 \x01(\tR\x04plan\x12\x14\n" +
 	"\x05stage\x18\x05 \x01(\tR\x05stage\x12\x1a\n" +
 	"\bpriority\x18\x06 \x01(\x01R\bpriority\x12\x14\n" +
-	"\x05units\x18\a \x01(\x01R\x05units\x12\x17\n" +
-	"\acost_ns\x18\b \x01(\x03R\x06costNs\x12\"\n" +
+	"\x05units\x18\a \x01(\x01R\x05units\x12\x14\n" +
+	"\x05share\x18\x13 \x01(\x02R\x05share\x12\x17\n" +
+	"\acost_ns\x18\b \x01(\x03R\x06costNs\x12\x16\n" +
+	"\x06spread\x18\x14 \x01(\x02R\x06spread\x12\x19\n" +
+	"\bslack_ns\x18\x15 \x01(\x03R\aslackNs\x12\"\n" +
 	"\x05draws\x18\t \x03(\v2\f.ebb.v1.DrawR\x05draws\x12\x14\n" +
 	"\x05begun\x18\n" +
 	" \x01(\bR\x05begun\x12\x12\n" +
@@ -2318,7 +2427,7 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\x04zone\x18K \x01(\tR\x04zone\x1a;\n" +
 	"\rVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa5\x05\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd9\x05\n" +
 	"\bFromGate\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12\x12\n" +
 	"\x04gate\x18\x02 \x01(\x06R\x04gate\x12&\n" +
@@ -2346,7 +2455,16 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\aversion\x18\x14 \x01(\tR\aversion\x12\x16\n" +
 	"\x06stolen\x18\x1e \x01(\x02R\x06stolen\x12\x1a\n" +
 	"\bsqueezed\x18\x1f \x01(\bR\bsqueezed\x12,\n" +
-	"\bbatching\x18\x15 \x01(\v2\x10.ebb.v1.BatchingR\bbatching\"j\n" +
+	"\bbatching\x18\x15 \x01(\v2\x10.ebb.v1.BatchingR\bbatching\x122\n" +
+	"\n" +
+	"unfinished\x18\x16 \x03(\v2\x12.ebb.v1.UnfinishedR\n" +
+	"unfinished\"g\n" +
+	"\n" +
+	"Unfinished\x12\x12\n" +
+	"\x04plan\x18\x01 \x01(\tR\x04plan\x12\x14\n" +
+	"\x05stage\x18\x02 \x01(\tR\x05stage\x12\x14\n" +
+	"\x05units\x18\x03 \x01(\x01R\x05units\x12\x19\n" +
+	"\bwhole_ns\x18\x04 \x01(\x03R\awholeNs\"j\n" +
 	"\bBatching\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\rR\x04size\x12\x19\n" +
 	"\bfixed_ns\x18\x02 \x01(\x03R\afixedNs\x12\x19\n" +
@@ -2389,7 +2507,7 @@ func file_ebb_v1_dispatch_proto_rawDescGZIP() []byte {
 }
 
 var file_ebb_v1_dispatch_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_ebb_v1_dispatch_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_ebb_v1_dispatch_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_ebb_v1_dispatch_proto_goTypes = []any{
 	(Verdict)(0),          // 0: ebb.v1.Verdict
 	(Intake)(0),           // 1: ebb.v1.Intake
@@ -2409,44 +2527,46 @@ var file_ebb_v1_dispatch_proto_goTypes = []any{
 	(*ToGate)(nil),        // 15: ebb.v1.ToGate
 	(*Job)(nil),           // 16: ebb.v1.Job
 	(*FromGate)(nil),      // 17: ebb.v1.FromGate
-	(*Batching)(nil),      // 18: ebb.v1.Batching
-	(*Slice)(nil),         // 19: ebb.v1.Slice
-	nil,                   // 20: ebb.v1.Order.VersionsEntry
-	nil,                   // 21: ebb.v1.BatchCosts.FixedNsEntry
-	nil,                   // 22: ebb.v1.Job.VersionsEntry
-	(*ClientReport)(nil),  // 23: ebb.v1.ClientReport
-	(*CellTerms)(nil),     // 24: ebb.v1.CellTerms
+	(*Unfinished)(nil),    // 18: ebb.v1.Unfinished
+	(*Batching)(nil),      // 19: ebb.v1.Batching
+	(*Slice)(nil),         // 20: ebb.v1.Slice
+	nil,                   // 21: ebb.v1.Order.VersionsEntry
+	nil,                   // 22: ebb.v1.BatchCosts.FixedNsEntry
+	nil,                   // 23: ebb.v1.Job.VersionsEntry
+	(*ClientReport)(nil),  // 24: ebb.v1.ClientReport
+	(*CellTerms)(nil),     // 25: ebb.v1.CellTerms
 }
 var file_ebb_v1_dispatch_proto_depIdxs = []int32{
 	6,  // 0: ebb.v1.FromClient.order:type_name -> ebb.v1.Order
 	9,  // 1: ebb.v1.FromClient.part:type_name -> ebb.v1.Part
-	23, // 2: ebb.v1.FromClient.report:type_name -> ebb.v1.ClientReport
+	24, // 2: ebb.v1.FromClient.report:type_name -> ebb.v1.ClientReport
 	5,  // 3: ebb.v1.FromClient.reads:type_name -> ebb.v1.StoreReads
 	11, // 4: ebb.v1.FromClient.relayed:type_name -> ebb.v1.CallGrant
 	7,  // 5: ebb.v1.Order.stages:type_name -> ebb.v1.OrderStage
-	20, // 6: ebb.v1.Order.versions:type_name -> ebb.v1.Order.VersionsEntry
+	21, // 6: ebb.v1.Order.versions:type_name -> ebb.v1.Order.VersionsEntry
 	8,  // 7: ebb.v1.OrderStage.draws:type_name -> ebb.v1.Draw
 	10, // 8: ebb.v1.Part.steps:type_name -> ebb.v1.Step
 	12, // 9: ebb.v1.Step.carries:type_name -> ebb.v1.Carry
 	0,  // 10: ebb.v1.ToClient.verdict:type_name -> ebb.v1.Verdict
-	24, // 11: ebb.v1.ToClient.terms:type_name -> ebb.v1.CellTerms
+	25, // 11: ebb.v1.ToClient.terms:type_name -> ebb.v1.CellTerms
 	11, // 12: ebb.v1.ToClient.grant:type_name -> ebb.v1.CallGrant
 	14, // 13: ebb.v1.ToClient.batch_costs:type_name -> ebb.v1.BatchCosts
-	21, // 14: ebb.v1.BatchCosts.fixed_ns:type_name -> ebb.v1.BatchCosts.FixedNsEntry
+	22, // 14: ebb.v1.BatchCosts.fixed_ns:type_name -> ebb.v1.BatchCosts.FixedNsEntry
 	16, // 15: ebb.v1.ToGate.job:type_name -> ebb.v1.Job
 	11, // 16: ebb.v1.ToGate.granted:type_name -> ebb.v1.CallGrant
 	8,  // 17: ebb.v1.Job.draws:type_name -> ebb.v1.Draw
 	12, // 18: ebb.v1.Job.carries:type_name -> ebb.v1.Carry
-	22, // 19: ebb.v1.Job.versions:type_name -> ebb.v1.Job.VersionsEntry
+	23, // 19: ebb.v1.Job.versions:type_name -> ebb.v1.Job.VersionsEntry
 	1,  // 20: ebb.v1.FromGate.intake:type_name -> ebb.v1.Intake
 	2,  // 21: ebb.v1.FromGate.news:type_name -> ebb.v1.JobNews
-	19, // 22: ebb.v1.FromGate.slices:type_name -> ebb.v1.Slice
-	18, // 23: ebb.v1.FromGate.batching:type_name -> ebb.v1.Batching
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	20, // 22: ebb.v1.FromGate.slices:type_name -> ebb.v1.Slice
+	19, // 23: ebb.v1.FromGate.batching:type_name -> ebb.v1.Batching
+	18, // 24: ebb.v1.FromGate.unfinished:type_name -> ebb.v1.Unfinished
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_dispatch_proto_init() }
@@ -2462,7 +2582,7 @@ func file_ebb_v1_dispatch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ebb_v1_dispatch_proto_rawDesc), len(file_ebb_v1_dispatch_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

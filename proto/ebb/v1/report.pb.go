@@ -1273,8 +1273,8 @@ type StageWork struct {
 	Seconds float64 `protobuf:"fixed64,4,opt,name=seconds,proto3" json:"seconds,omitempty"`
 	// The CPU time of the parts that did not.
 	LostSeconds float64 `protobuf:"fixed64,5,opt,name=lost_seconds,json=lostSeconds,proto3" json:"lost_seconds,omitempty"`
-	// The parts that finished again, by size.
-	Sizes         []*SizeWork `protobuf:"bytes,6,rep,name=sizes,proto3" json:"sizes,omitempty"`
+	// What whole requests cost, by their size. Parts that were cut short count as in cost.Whole.
+	Costs         []*CostBand `protobuf:"bytes,7,rep,name=costs,proto3" json:"costs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1344,37 +1344,40 @@ func (x *StageWork) GetLostSeconds() float64 {
 	return 0
 }
 
-func (x *StageWork) GetSizes() []*SizeWork {
+func (x *StageWork) GetCosts() []*CostBand {
 	if x != nil {
-		return x.Sizes
+		return x.Costs
 	}
 	return nil
 }
 
-type SizeWork struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// A choose.SizeClass.
-	SizeClass     uint32  `protobuf:"varint,1,opt,name=size_class,json=sizeClass,proto3" json:"size_class,omitempty"`
-	Units         float64 `protobuf:"fixed64,2,opt,name=units,proto3" json:"units,omitempty"`
-	Seconds       float64 `protobuf:"fixed64,3,opt,name=seconds,proto3" json:"seconds,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+// CostBand has sums over the work whose sizes are in one half of an octave. A part counts for its share of its request.
+type CostBand struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Count          float32                `protobuf:"fixed32,1,opt,name=count,proto3" json:"count,omitempty"`
+	Size           float32                `protobuf:"fixed32,2,opt,name=size,proto3" json:"size,omitempty"`
+	Seconds        float32                `protobuf:"fixed32,3,opt,name=seconds,proto3" json:"seconds,omitempty"`
+	SizeSquared    float32                `protobuf:"fixed32,4,opt,name=size_squared,json=sizeSquared,proto3" json:"size_squared,omitempty"`
+	SizeSeconds    float32                `protobuf:"fixed32,5,opt,name=size_seconds,json=sizeSeconds,proto3" json:"size_seconds,omitempty"`
+	SecondsSquared float32                `protobuf:"fixed32,6,opt,name=seconds_squared,json=secondsSquared,proto3" json:"seconds_squared,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
-func (x *SizeWork) Reset() {
-	*x = SizeWork{}
+func (x *CostBand) Reset() {
+	*x = CostBand{}
 	mi := &file_ebb_v1_report_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *SizeWork) String() string {
+func (x *CostBand) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*SizeWork) ProtoMessage() {}
+func (*CostBand) ProtoMessage() {}
 
-func (x *SizeWork) ProtoReflect() protoreflect.Message {
+func (x *CostBand) ProtoReflect() protoreflect.Message {
 	mi := &file_ebb_v1_report_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1386,28 +1389,49 @@ func (x *SizeWork) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use SizeWork.ProtoReflect.Descriptor instead.
-func (*SizeWork) Descriptor() ([]byte, []int) {
+// Deprecated: Use CostBand.ProtoReflect.Descriptor instead.
+func (*CostBand) Descriptor() ([]byte, []int) {
 	return file_ebb_v1_report_proto_rawDescGZIP(), []int{15}
 }
 
-func (x *SizeWork) GetSizeClass() uint32 {
+func (x *CostBand) GetCount() float32 {
 	if x != nil {
-		return x.SizeClass
+		return x.Count
 	}
 	return 0
 }
 
-func (x *SizeWork) GetUnits() float64 {
+func (x *CostBand) GetSize() float32 {
 	if x != nil {
-		return x.Units
+		return x.Size
 	}
 	return 0
 }
 
-func (x *SizeWork) GetSeconds() float64 {
+func (x *CostBand) GetSeconds() float32 {
 	if x != nil {
 		return x.Seconds
+	}
+	return 0
+}
+
+func (x *CostBand) GetSizeSquared() float32 {
+	if x != nil {
+		return x.SizeSquared
+	}
+	return 0
+}
+
+func (x *CostBand) GetSizeSeconds() float32 {
+	if x != nil {
+		return x.SizeSeconds
+	}
+	return 0
+}
+
+func (x *CostBand) GetSecondsSquared() float32 {
+	if x != nil {
+		return x.SecondsSquared
 	}
 	return 0
 }
@@ -2203,19 +2227,21 @@ const file_ebb_v1_report_proto_rawDesc = "" +
 	"\x05quiet\x18\x02 \x01(\v2\x0e.ebb.v1.SketchR\x05quiet\x12&\n" +
 	"\x06active\x18\x03 \x01(\v2\x0e.ebb.v1.SketchR\x06active\x12)\n" +
 	"\x06stages\x18\x04 \x03(\v2\x11.ebb.v1.StageWorkR\x06stages\x12%\n" +
-	"\x05draws\x18\x05 \x03(\v2\x0f.ebb.v1.CapDrawR\x05draws\"\xb0\x01\n" +
+	"\x05draws\x18\x05 \x03(\v2\x0f.ebb.v1.CapDrawR\x05draws\"\xb6\x01\n" +
 	"\tStageWork\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\tR\x04plan\x12\x14\n" +
 	"\x05stage\x18\x02 \x01(\tR\x05stage\x12\x14\n" +
 	"\x05units\x18\x03 \x01(\x01R\x05units\x12\x18\n" +
 	"\aseconds\x18\x04 \x01(\x01R\aseconds\x12!\n" +
 	"\flost_seconds\x18\x05 \x01(\x01R\vlostSeconds\x12&\n" +
-	"\x05sizes\x18\x06 \x03(\v2\x10.ebb.v1.SizeWorkR\x05sizes\"Y\n" +
-	"\bSizeWork\x12\x1d\n" +
-	"\n" +
-	"size_class\x18\x01 \x01(\rR\tsizeClass\x12\x14\n" +
-	"\x05units\x18\x02 \x01(\x01R\x05units\x12\x18\n" +
-	"\aseconds\x18\x03 \x01(\x01R\aseconds\"\x89\x01\n" +
+	"\x05costs\x18\a \x03(\v2\x10.ebb.v1.CostBandR\x05costsJ\x04\b\x06\x10\a\"\xbd\x01\n" +
+	"\bCostBand\x12\x14\n" +
+	"\x05count\x18\x01 \x01(\x02R\x05count\x12\x12\n" +
+	"\x04size\x18\x02 \x01(\x02R\x04size\x12\x18\n" +
+	"\aseconds\x18\x03 \x01(\x02R\aseconds\x12!\n" +
+	"\fsize_squared\x18\x04 \x01(\x02R\vsizeSquared\x12!\n" +
+	"\fsize_seconds\x18\x05 \x01(\x02R\vsizeSeconds\x12'\n" +
+	"\x0fseconds_squared\x18\x06 \x01(\x02R\x0esecondsSquared\"\x89\x01\n" +
 	"\aCapDraw\x12\x10\n" +
 	"\x03cap\x18\x01 \x01(\tR\x03cap\x12\x16\n" +
 	"\x06wanted\x18\x02 \x01(\x01R\x06wanted\x12\x10\n" +
@@ -2302,7 +2328,7 @@ var file_ebb_v1_report_proto_goTypes = []any{
 	(*GateUse)(nil),        // 12: ebb.v1.GateUse
 	(*GateReport)(nil),     // 13: ebb.v1.GateReport
 	(*StageWork)(nil),      // 14: ebb.v1.StageWork
-	(*SizeWork)(nil),       // 15: ebb.v1.SizeWork
+	(*CostBand)(nil),       // 15: ebb.v1.CostBand
 	(*CapDraw)(nil),        // 16: ebb.v1.CapDraw
 	(*Report)(nil),         // 17: ebb.v1.Report
 	(*StoreReport)(nil),    // 18: ebb.v1.StoreReport
@@ -2341,7 +2367,7 @@ var file_ebb_v1_report_proto_depIdxs = []int32{
 	0,  // 22: ebb.v1.GateReport.active:type_name -> ebb.v1.Sketch
 	14, // 23: ebb.v1.GateReport.stages:type_name -> ebb.v1.StageWork
 	16, // 24: ebb.v1.GateReport.draws:type_name -> ebb.v1.CapDraw
-	15, // 25: ebb.v1.StageWork.sizes:type_name -> ebb.v1.SizeWork
+	15, // 25: ebb.v1.StageWork.costs:type_name -> ebb.v1.CostBand
 	1,  // 26: ebb.v1.Report.clients:type_name -> ebb.v1.ClientReport
 	20, // 27: ebb.v1.Report.pools:type_name -> ebb.v1.PoolReport
 	18, // 28: ebb.v1.Report.stores:type_name -> ebb.v1.StoreReport

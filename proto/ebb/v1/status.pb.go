@@ -1230,11 +1230,16 @@ func (x *TroubleStatus) GetOfAttempts() float64 {
 }
 
 type StageStatus struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Pool          string                 `protobuf:"bytes,2,opt,name=pool,proto3" json:"pool,omitempty"`
-	DeclaredMs    float64                `protobuf:"fixed64,3,opt,name=declared_ms,json=declaredMs,proto3" json:"declared_ms,omitempty"`
-	LearnedMs     float64                `protobuf:"fixed64,4,opt,name=learned_ms,json=learnedMs,proto3" json:"learned_ms,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Pool  string                 `protobuf:"bytes,2,opt,name=pool,proto3" json:"pool,omitempty"`
+	// Both are per unit of size. The learned one is for a request of the usual size.
+	DeclaredMs float64 `protobuf:"fixed64,3,opt,name=declared_ms,json=declaredMs,proto3" json:"declared_ms,omitempty"`
+	LearnedMs  float64 `protobuf:"fixed64,4,opt,name=learned_ms,json=learnedMs,proto3" json:"learned_ms,omitempty"`
+	// The line that fits requests' costs best, and the standard deviation of one size's cost as a share of it. All are 0 until the stage has run.
+	FixedMs       float64 `protobuf:"fixed64,5,opt,name=fixed_ms,json=fixedMs,proto3" json:"fixed_ms,omitempty"`
+	PerSizeMs     float64 `protobuf:"fixed64,6,opt,name=per_size_ms,json=perSizeMs,proto3" json:"per_size_ms,omitempty"`
+	Spread        float64 `protobuf:"fixed64,7,opt,name=spread,proto3" json:"spread,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1293,6 +1298,27 @@ func (x *StageStatus) GetDeclaredMs() float64 {
 func (x *StageStatus) GetLearnedMs() float64 {
 	if x != nil {
 		return x.LearnedMs
+	}
+	return 0
+}
+
+func (x *StageStatus) GetFixedMs() float64 {
+	if x != nil {
+		return x.FixedMs
+	}
+	return 0
+}
+
+func (x *StageStatus) GetPerSizeMs() float64 {
+	if x != nil {
+		return x.PerSizeMs
+	}
+	return 0
+}
+
+func (x *StageStatus) GetSpread() float64 {
+	if x != nil {
+		return x.Spread
 	}
 	return 0
 }
@@ -3267,14 +3293,17 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\x04text\x18\x02 \x01(\tR\x04text\x12\x14\n" +
 	"\x05share\x18\x03 \x01(\x01R\x05share\x12\x1f\n" +
 	"\vof_attempts\x18\x04 \x01(\x01R\n" +
-	"ofAttempts\"u\n" +
+	"ofAttempts\"\xc8\x01\n" +
 	"\vStageStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04pool\x18\x02 \x01(\tR\x04pool\x12\x1f\n" +
 	"\vdeclared_ms\x18\x03 \x01(\x01R\n" +
 	"declaredMs\x12\x1d\n" +
 	"\n" +
-	"learned_ms\x18\x04 \x01(\x01R\tlearnedMs\"\x81\x01\n" +
+	"learned_ms\x18\x04 \x01(\x01R\tlearnedMs\x12\x19\n" +
+	"\bfixed_ms\x18\x05 \x01(\x01R\afixedMs\x12\x1e\n" +
+	"\vper_size_ms\x18\x06 \x01(\x01R\tperSizeMs\x12\x16\n" +
+	"\x06spread\x18\a \x01(\x01R\x06spread\"\x81\x01\n" +
 	"\rSegmentStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\x01R\x06target\x12\x1a\n" +

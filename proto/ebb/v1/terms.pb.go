@@ -1083,8 +1083,9 @@ type PlanTerms struct {
 	// A price per unit of size, which keeps the plan to what has been shown harmless.
 	Toll float64 `protobuf:"fixed64,9,opt,name=toll,proto3" json:"toll,omitempty"`
 	// What the plan's ValueTerms have been multiplied by: its worth, and what its service needs to get its share. 0 means 1.
-	ValueScale    float64          `protobuf:"fixed64,50,opt,name=value_scale,json=valueScale,proto3" json:"value_scale,omitempty"`
-	Surcharges    []*Surcharge     `protobuf:"bytes,10,rep,name=surcharges,proto3" json:"surcharges,omitempty"`
+	ValueScale float64 `protobuf:"fixed64,50,opt,name=value_scale,json=valueScale,proto3" json:"value_scale,omitempty"`
+	// The size that a request pays for, by its own. If this is not set they are the same.
+	Charged       *CostCurve       `protobuf:"bytes,13,opt,name=charged,proto3" json:"charged,omitempty"`
 	Forwarded     []*ForwardedCost `protobuf:"bytes,11,rep,name=forwarded,proto3" json:"forwarded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1190,9 +1191,9 @@ func (x *PlanTerms) GetValueScale() float64 {
 	return 0
 }
 
-func (x *PlanTerms) GetSurcharges() []*Surcharge {
+func (x *PlanTerms) GetCharged() *CostCurve {
 	if x != nil {
-		return x.Surcharges
+		return x.Charged
 	}
 	return nil
 }
@@ -1204,31 +1205,30 @@ func (x *PlanTerms) GetForwarded() []*ForwardedCost {
 	return nil
 }
 
-// Surcharge is for small requests that cost far more than their size says.
-type Surcharge struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// A choose.SizeClass.
-	SizeClass uint32 `protobuf:"varint,1,opt,name=size_class,json=sizeClass,proto3" json:"size_class,omitempty"`
-	// They pay for 1 + extra times their size.
-	Extra         float64 `protobuf:"fixed64,2,opt,name=extra,proto3" json:"extra,omitempty"`
+// CostCurve runs straight between its points, and on from the last at its slope.
+type CostCurve struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sizes         []float32              `protobuf:"fixed32,1,rep,packed,name=sizes,proto3" json:"sizes,omitempty"`
+	Costs         []float32              `protobuf:"fixed32,2,rep,packed,name=costs,proto3" json:"costs,omitempty"`
+	Slope         float32                `protobuf:"fixed32,3,opt,name=slope,proto3" json:"slope,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Surcharge) Reset() {
-	*x = Surcharge{}
+func (x *CostCurve) Reset() {
+	*x = CostCurve{}
 	mi := &file_ebb_v1_terms_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Surcharge) String() string {
+func (x *CostCurve) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Surcharge) ProtoMessage() {}
+func (*CostCurve) ProtoMessage() {}
 
-func (x *Surcharge) ProtoReflect() protoreflect.Message {
+func (x *CostCurve) ProtoReflect() protoreflect.Message {
 	mi := &file_ebb_v1_terms_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1240,21 +1240,28 @@ func (x *Surcharge) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Surcharge.ProtoReflect.Descriptor instead.
-func (*Surcharge) Descriptor() ([]byte, []int) {
+// Deprecated: Use CostCurve.ProtoReflect.Descriptor instead.
+func (*CostCurve) Descriptor() ([]byte, []int) {
 	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{11}
 }
 
-func (x *Surcharge) GetSizeClass() uint32 {
+func (x *CostCurve) GetSizes() []float32 {
 	if x != nil {
-		return x.SizeClass
+		return x.Sizes
 	}
-	return 0
+	return nil
 }
 
-func (x *Surcharge) GetExtra() float64 {
+func (x *CostCurve) GetCosts() []float32 {
 	if x != nil {
-		return x.Extra
+		return x.Costs
+	}
+	return nil
+}
+
+func (x *CostCurve) GetSlope() float32 {
+	if x != nil {
+		return x.Slope
 	}
 	return 0
 }
@@ -1319,7 +1326,7 @@ type StageTerms struct {
 	Pool  string                 `protobuf:"bytes,2,opt,name=pool,proto3" json:"pool,omitempty"`
 	// Another pool that can run the stage, or "".
 	Or string `protobuf:"bytes,3,opt,name=or,proto3" json:"or,omitempty"`
-	// Learned CPU time per unit of size.
+	// Learned CPU time per unit of size, over the recent work of all sizes.
 	CostMs float64      `protobuf:"fixed64,4,opt,name=cost_ms,json=costMs,proto3" json:"cost_ms,omitempty"`
 	Draws  []*DrawTerms `protobuf:"bytes,5,rep,name=draws,proto3" json:"draws,omitempty"`
 	Kind   StageKind    `protobuf:"varint,6,opt,name=kind,proto3,enum=ebb.v1.StageKind" json:"kind,omitempty"`
@@ -1865,16 +1872,14 @@ const file_ebb_v1_terms_proto_rawDesc = "" +
 	"exploreBid\x12\x12\n" +
 	"\x04toll\x18\t \x01(\x01R\x04toll\x12\x1f\n" +
 	"\vvalue_scale\x182 \x01(\x01R\n" +
-	"valueScale\x121\n" +
-	"\n" +
-	"surcharges\x18\n" +
-	" \x03(\v2\x11.ebb.v1.SurchargeR\n" +
-	"surcharges\x123\n" +
-	"\tforwarded\x18\v \x03(\v2\x15.ebb.v1.ForwardedCostR\tforwardedJ\x04\b\f\x10\r\"@\n" +
-	"\tSurcharge\x12\x1d\n" +
-	"\n" +
-	"size_class\x18\x01 \x01(\rR\tsizeClass\x12\x14\n" +
-	"\x05extra\x18\x02 \x01(\x01R\x05extra\"<\n" +
+	"valueScale\x12+\n" +
+	"\acharged\x18\r \x01(\v2\x11.ebb.v1.CostCurveR\acharged\x123\n" +
+	"\tforwarded\x18\v \x03(\v2\x15.ebb.v1.ForwardedCostR\tforwardedJ\x04\b\n" +
+	"\x10\vJ\x04\b\f\x10\r\"M\n" +
+	"\tCostCurve\x12\x14\n" +
+	"\x05sizes\x18\x01 \x03(\x02R\x05sizes\x12\x14\n" +
+	"\x05costs\x18\x02 \x03(\x02R\x05costs\x12\x14\n" +
+	"\x05slope\x18\x03 \x01(\x02R\x05slope\"<\n" +
 	"\rForwardedCost\x12\x12\n" +
 	"\x04pool\x18\x01 \x01(\tR\x04pool\x12\x17\n" +
 	"\acost_ms\x18\x02 \x01(\x01R\x06costMs\"\xe2\x01\n" +
@@ -1956,7 +1961,7 @@ var file_ebb_v1_terms_proto_goTypes = []any{
 	(*ShardTerms)(nil),    // 10: ebb.v1.ShardTerms
 	(*CapTerms)(nil),      // 11: ebb.v1.CapTerms
 	(*PlanTerms)(nil),     // 12: ebb.v1.PlanTerms
-	(*Surcharge)(nil),     // 13: ebb.v1.Surcharge
+	(*CostCurve)(nil),     // 13: ebb.v1.CostCurve
 	(*ForwardedCost)(nil), // 14: ebb.v1.ForwardedCost
 	(*StageTerms)(nil),    // 15: ebb.v1.StageTerms
 	(*DrawTerms)(nil),     // 16: ebb.v1.DrawTerms
@@ -1983,7 +1988,7 @@ var file_ebb_v1_terms_proto_depIdxs = []int32{
 	8,  // 14: ebb.v1.ZoneTerms.pools:type_name -> ebb.v1.PoolTerms
 	0,  // 15: ebb.v1.PlanTerms.mode:type_name -> ebb.v1.PlanMode
 	15, // 16: ebb.v1.PlanTerms.stages:type_name -> ebb.v1.StageTerms
-	13, // 17: ebb.v1.PlanTerms.surcharges:type_name -> ebb.v1.Surcharge
+	13, // 17: ebb.v1.PlanTerms.charged:type_name -> ebb.v1.CostCurve
 	14, // 18: ebb.v1.PlanTerms.forwarded:type_name -> ebb.v1.ForwardedCost
 	16, // 19: ebb.v1.StageTerms.draws:type_name -> ebb.v1.DrawTerms
 	1,  // 20: ebb.v1.StageTerms.kind:type_name -> ebb.v1.StageKind
