@@ -6,7 +6,7 @@
 
 **Cause:** The client called `str` on any value. The same text can come from Java, or in a header of the front's.
 
-**Fix:** Python takes only types whose text is certain. The agent and the front refuse text that looks like a printed list, string or object, a user that looks like a float, and a segment that is not UTF-8. The front reads a header with commas as repeated headers. An outcome names no segment or user, since those are in its signed token.
+**Fix:** Python takes only types whose text is certain. The agent and the front refuse text that looks like a printed list, string or object, a user that looks like a float, and a segment that is not UTF-8. In every client, an unknown segment `7.0` takes the terms of `7`. The front reads a header with commas as repeated headers. An outcome names no segment or user, since those are in its signed token.
 
 **Rejected, by reasoning:** Reading a whole float as its integer, since a 32-bit float has already lost a large id. Unwrapping a list of one, which would be another guess. Refusing a segment such as `17.0`, which may be a version. The check of printed forms is a list and cannot be whole, but text has no type to check. Go's SDK has no such check, since its caller chooses the string.
 

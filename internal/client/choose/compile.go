@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/spelling"
@@ -152,7 +153,8 @@ func (c *Compiled) segment(name string) *segment {
 	if s := find(&c.segments, name); s != nil {
 		return s
 	}
-	return cmp.Or(c.respelt[spelling.Key(name)], c.others)
+	key := spelling.Key(name)
+	return cmp.Or(c.respelt[key], c.respelt[strings.TrimSuffix(key, ".0")], c.others) // A float prints 7 as 7.0.
 }
 
 func priceOf(price float64, closed bool) float64 {
