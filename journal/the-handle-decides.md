@@ -33,6 +33,14 @@ A command now makes 3 allocations on baseline's client and 5 on the plans', wher
 - A fill that baseline shares takes no turn. A plan that begins one in over 1% of its starts is held back.
 - Two things that private fields and rebuilt hook chains used to catch are now known issues: an ignored error in baseline's `AutoPipeline`, and a hook that is added after `Store` and hides an error. The plans' client refuses `context.Background()`, so that its own `AutoPipeline` cannot pass the store's limit unseen.
 
+## The old bugs, on real processes
+
+Seventeen reproductions of earlier Redis bugs have plans that call baseline's client, so as written they now serve no plan. Sixteen were changed to call the plans' client, and fifteen of those held. In the two about shared fills, one plan in 200 still shares one. The seventeenth was about hooks on a hidden second client, which is gone.
+
+The one that failed needs a cutoff of 10 ms, on a machine whose load was about 100 on 32 cores. It served 17 of 5,960 and 9 of 5,118 requests, and 0.5 served 16 of 5,469. Nearly all the rest were `starved`, so the handshake's new fix is shown only by its test.
+
+Unchanged, the reproduction with a shared fill had 40 of 17,025 and 1 of 23,506 baselines pass their own timeout of 50 ms. The machine's stalls are the likely cause, and that is unproved.
+
 ## Not done
 
 `ebb.Read` and Python's `ebb.read` wrap a client that Ebb cannot see, so they still judge by the context or the task. Making them the plan's own would have deleted `detached.go` and `_flights.py`. But a program for 0.5 that shares such a read would then fail requests after an upgrade, with no warning.
