@@ -34,6 +34,7 @@ type labSimCmd struct {
 	pairFlags `embed:""`
 
 	Null              bool           `group:"Variants" help:"Run control against control."`
+	Costs             string         `group:"Variants" enum:"measured,0.5" default:"measured" help:"What calls cost: as measured on the standard rig, or as release 0.5 assumed."`
 	NoDetection       bool           `group:"Variants" help:"Switch off the detection of dead and stalled gates."`
 	MaxHeld           uint16         `group:"Variants" placeholder:"N" help:"Have each client state room for so many held replies."`
 	NoQuietPeriods    bool           `group:"Variants" aliases:"no-spells" help:"Have no quiet periods and no safe start, so that harm outside the gates goes unseen."`
@@ -94,7 +95,7 @@ func (c *labSimCmd) options(name string) (o sim.Options, err error) {
 	o = sim.Options{
 		Shape: c.shape(),
 		Out:   c.Out, Pairs: c.Pairs, ExactPairs: c.NoMore, Null: c.Null, Interleave: c.Interleave, NoDetection: c.NoDetection,
-		NoQuietPeriods: c.NoQuietPeriods, FormCells: c.FormCells, MaxHeld: int(c.MaxHeld), ClientMessageCost: c.ClientMessageCost, RoundTrip: scenario.RoundTrip(c.RoundTrip),
+		Costs: sim.Costs(c.Costs), NoQuietPeriods: c.NoQuietPeriods, FormCells: c.FormCells, MaxHeld: int(c.MaxHeld), ClientMessageCost: c.ClientMessageCost, RoundTrip: scenario.RoundTrip(c.RoundTrip),
 	}
 	if err := o.RoundTrip.Validate(); err != nil {
 		return o, err

@@ -50,6 +50,7 @@ func newAttempt(r *request) *attempt {
 	c, order := r.client, place.OrderFor(&r.decision, &r.input, r.start())
 	plan, _ := ranking.ParsePlan(order.Plan.Name) // The configuration is Lanternfeed's own.
 	c.serial++
+	c.cell.attempts++
 	a := &attempt{
 		client: c, request: r, plan: scenario.Plan(plan), stages: c.cell.stages[plan], ending: choose.Chosen,
 		service: &c.cell.fleet.Scenario.Service, carried: raw.Payload{Request: r.ID, Plan: scenario.Plan(plan)},

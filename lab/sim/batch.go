@@ -45,7 +45,7 @@ func (s *batcher) runBatch(batch []*job) {
 		j.start, j.left = s.now, j.left+float64(s.FixedMs.Duration())/float64(len(batch))
 		cost += j.left + float64(proxyOverhead(j.bulk))
 	}
-	t := &task{left: cost, forPlan: true}
+	t := &task{left: cost, luck: batch[0].luck, forPlan: true}
 	t.finished = func() {
 		s.advance()
 		for _, j := range batch {

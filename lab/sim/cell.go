@@ -40,6 +40,8 @@ type cell struct {
 	nextAt  time.Duration
 	arrival func() // arrive, bound once
 	open    openRequests
+	// attempts counts all that its clients have made.
+	attempts int
 	// Since the last look of the triggers:
 	begun, attempted int
 

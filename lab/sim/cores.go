@@ -22,7 +22,7 @@ type cores struct {
 	free []int
 	// Up to the last tally, the process had run for ran, of which forPlans, and had lost stolen to neighbors and pauses.
 	ran, forPlans, stolen time.Duration
-	// besides is what messages have cost on cores that were idle.
+	// besides is what messages and waking threads have cost on cores that were idle.
 	besides time.Duration
 }
 
@@ -33,6 +33,7 @@ type task struct {
 
 	left     float64 // nanoseconds at speed 1
 	cpu      time.Duration
+	luck     uint64
 	finished func()
 
 	// While it runs:
@@ -52,15 +53,20 @@ func newCores(p *process, count int, n *neighbor, speed func() float64) *cores {
 
 // start runs a task at the host's present speed until it is done or stopped.
 func (c *cores) start(t *task) {
-	if t.speed = c.speed() * (1 - interruptCost); t.extra {
-		t.speed *= 1 - yieldCost
+	costs := &c.proc.net.costs
+	kernel, begins := costs.kernel, c.proc.now.Add(costs.delay(t, c.count, len(c.running)))
+	if c.count > 1 {
+		kernel = costs.wideKernel
+	}
+	if t.speed = c.speed() * (1 - kernel); t.extra {
+		t.speed *= 1 - costs.yield
 	}
 	if len(c.free) == 0 {
 		c.free = append(c.free, len(c.running)) // The scheduler may start one job just before it pauses another.
 	}
 	last := len(c.free) - 1
 	t.core, c.free = c.free[last], c.free[:last]
-	t.tallied, t.doneAt = c.proc.now, c.neighbor.after(t.core, c.proc.now, time.Duration(t.left/t.speed))
+	t.tallied, t.doneAt = begins, c.neighbor.after(t.core, begins, time.Duration(t.left/t.speed))
 	c.running = append(c.running, t)
 	c.finish.set(t.doneAt)
 }
@@ -80,6 +86,9 @@ func (c *cores) stop(t *task) {
 
 // tally counts a running task's time up to now, as the kernel would.
 func (c *cores) tally(t *task) {
+	if t.tallied >= c.proc.now {
+		return
+	}
 	stolen := c.neighbor.took(t.core, t.tallied, c.proc.now)
 	ran := c.proc.now.Sub(t.tallied) - stolen
 	if c.ran, c.stolen, t.tallied = c.ran+ran, c.stolen+stolen, c.proc.now; t.forPlan {

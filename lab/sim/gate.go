@@ -155,7 +155,7 @@ func (g *gate) end(j *job, aborted bool) {
 	if j.misreply != scenario.InstantError {
 		g.cell.works.add(raw.Work{
 			Request: j.request, Host: g.spec.Index, Plan: j.plan, Stage: j.stage,
-			Start: j.start.Sub(origin), CPU: max(0, j.cpu-overhead(j.bulk)), Candidates: j.candidates, Part: j.part, Aborted: aborted,
+			Start: j.start.Sub(origin), CPU: max(0, j.cpu-g.net.costs.overhead(j.bulk)), Candidates: j.candidates, Part: j.part, Aborted: aborted,
 		})
 	}
 	delete(g.jobs, j.key)
@@ -181,6 +181,10 @@ func (g *gate) Run(k sched.Key, m *pb.Job) {
 		if j.stage == scenario.StageFeature {
 			g.cell.store.take(g.now) // Nor does the plan wait for it, so no late plan tells of the queue.
 		}
+		if g.cores.count > 1 && g.spec.Pool != scenario.Opportunistic {
+			g.cores.besides += g.net.costs.wideJob
+		}
+		j.luck = luckOf(j.request, g.spec.Index, j.plan, j.stage, j.part)
 		j.start, j.extra, j.forPlan, j.finished = g.now, true, true, func() { g.end(j, false) }
 		if j.left, j.misreply = g.work(j.request, j.plan, j.stage, j.cost, j.bulk); j.misreply == scenario.Truncated {
 			j.candidates /= 2
@@ -190,7 +194,7 @@ func (g *gate) Run(k sched.Key, m *pb.Job) {
 	case g.batcher == nil:
 		g.cores.start(&j.task)
 	case j.misreply == scenario.InstantError:
-		g.after(callCost, j.finished)
+		g.after(g.net.costs.call, j.finished)
 	default:
 		g.batcher.add(j)
 	}

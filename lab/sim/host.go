@@ -89,11 +89,8 @@ func (h *host) work(request uint64, plan scenario.Plan, stage scenario.Stage, us
 		cost /= 2
 	default:
 	}
-	return cost + float64(overhead(bulk)), misreply
+	return cost + float64(h.net.costs.overhead(bulk)), misreply
 }
-
-// overhead is what a host spends on a call beside its work.
-func overhead(bulk int) time.Duration { return callCost + perByte(bulk, hostByteCost) }
 
 func (h *host) serve(c *call) {
 	i := slices.Index(h.unread, c)
@@ -103,7 +100,7 @@ func (h *host) serve(c *call) {
 		h.answer(c, false)
 		return
 	}
-	c.task = task{left: cost, forPlan: c.plan != scenario.Baseline, finished: c.then(func(c *call) { c.to.host.served(c) })}
+	c.task = task{left: cost, luck: luckOf(c.key, h.spec.Index, c.plan, c.stage, 0), forPlan: c.plan != scenario.Baseline, finished: c.then(func(c *call) { c.to.host.served(c) })}
 	if c.whole, c.began = misreply == "", h.now; h.gate != nil {
 		c.quiet = h.gate.baselineBegins()
 	}
@@ -136,7 +133,7 @@ func (h *host) served(c *call) {
 	case h.gate != nil:
 		h.gate.baselineEnds(h.now.Sub(c.began), c.quiet)
 	case c.plan != scenario.Baseline:
-		h.cell.works.add(raw.Work{Request: c.request.ID, Host: h.spec.Index, Plan: c.plan, Stage: c.stage, Start: c.began.Sub(origin), CPU: max(0, c.cpu-callCost)})
+		h.cell.works.add(raw.Work{Request: c.request.ID, Host: h.spec.Index, Plan: c.plan, Stage: c.stage, Start: c.began.Sub(origin), CPU: max(0, c.cpu-h.net.costs.call)})
 	}
 }
 

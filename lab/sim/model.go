@@ -7,7 +7,7 @@ import (
 	"github.com/lanternfeed/ebb/lab/scenario"
 )
 
-// This file is every number that the simulator assumes about machines.
+// This file and costs.go are every number that the simulator assumes about machines.
 // journal/before-dispatch.md and journal/simulating-real-fleets.md compare the result with real processes.
 
 // The network.
@@ -25,17 +25,11 @@ const (
 	// messageCost is the CPU that a host spends on each message in or out, at baseline's priority.
 	// farMessageCost is that at a distance, where each message that arrives also interrupts the host.
 	messageCost, farMessageCost = 16 * time.Microsecond, 32 * time.Microsecond
-	// callCost is what waking for, decoding and answering one call adds to its burn.
-	callCost = 160 * time.Microsecond
-	// proxyCallCost is what `ebb proxy` adds to that.
+	// proxyCallCost is what `ebb proxy` adds to a call.
 	proxyCallCost = 260 * time.Microsecond
-	// interruptCost is the share of a busy core's time that goes to the kernel and the hypervisor.
-	interruptCost = 0.05
 	// A host whose cores are all busy reads the network only this often.
 	pollBehindExtra    = 100 * time.Microsecond
 	pollBehindBaseline = 400 * time.Microsecond
-	// yieldCost is the share of extra work's time that goes on offering its core.
-	yieldCost = 0.03
 	// abortTakes is how long aborted work keeps its core.
 	abortTakes = 40 * time.Microsecond
 	// hostTimerLate and clientTimerLate are how late timers fire.

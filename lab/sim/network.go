@@ -13,6 +13,8 @@ type network struct {
 	// betweenZones is added to that for a message that leaves its zone.
 	betweenZones time.Duration
 
+	costs machineCosts
+
 	rules []rule
 	nodes []*node
 }
@@ -96,6 +98,9 @@ func (n *node) onward(to *node) (at mono.Time, dropped bool) {
 
 func (n *node) travel(to *node, queued time.Duration) (at mono.Time, dropped bool) {
 	takes, leaves := n.hop(to)+queued, n.now
+	if mean := n.net.costs.relayTakes; to.dispatches && mean > 0 {
+		takes += time.Duration(n.rand.ExpFloat64() * float64(mean))
+	}
 	for i := range n.net.rules {
 		r := &n.net.rules[i]
 		if !r.covers(n, to) {

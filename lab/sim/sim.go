@@ -38,6 +38,8 @@ type Options struct {
 	Out string
 	// Config, if set, is Ebb's configuration in place of the one made from the scenario.
 	Config []byte
+	// Costs is Early if it is not set.
+	Costs Costs
 	// Null turns extra work off in the treated runs too.
 	Null bool
 	// Interleave gives both halves extra work, in every other second.
@@ -146,6 +148,9 @@ func (o *Options) notes(f *scenario.Fleet) []string {
 	var notes []string
 	if len(f.Cells) > 1 {
 		notes = append(notes, fmt.Sprintf("All outcomes reach the estimator, but the records counted are those of one cell in %d.", len(f.Cells)))
+	}
+	if o.Costs != Measured {
+		notes = append(notes, "Calls cost what release 0.5 assumed.")
 	}
 	if o.NoDetection {
 		notes = append(notes, "Failure detection is off.")

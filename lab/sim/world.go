@@ -49,6 +49,7 @@ func newWorld(o *Options, pair int, arm raw.Arm, triggered scenario.Triggered) (
 		Variant: raw.Variant(map[string]bool{"no-detection": o.NoDetection, "no-quiet-periods": o.NoQuietPeriods, "form-cells": o.FormCells, "max-held": o.MaxHeld > 0, "client-message-cost": o.ClientMessageCost != nil}, o.Config),
 	}
 	w.net.delay, w.net.jitter = o.RoundTrip.OneWay()
+	w.net.costs = o.Costs.numbers()
 	if o.Out != "" {
 		w.dir = raw.Dir(o.Out, pair, arm)
 	}

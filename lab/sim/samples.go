@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/lanternfeed/ebb/lab/raw"
@@ -21,11 +20,12 @@ func (w *world) sampleCosts() {
 	if at < 0 || at%raw.TrafficStep != 0 || at > w.Scenario.DurationS.Duration() {
 		return
 	}
+	costs := &w.net.costs
 	sample := func(name string, cpu time.Duration) {
 		w.costRows.samples.add(raw.NodeSample{At: at, Node: name, CPU: cpu})
 	}
 	for i, c := range w.cells {
-		cpu := time.Duration(c.requests.added) * clientRequestCost
+		cpu := time.Duration(c.requests.added)*clientRequestCost + time.Duration(c.attempts)*costs.attempt
 		for _, number := range c.spec.Clients {
 			n := w.clients[number]
 			cpu += time.Duration(n.messages)*n.machine.perMessage + perByte(n.bulkSent, endByteCost)
@@ -45,15 +45,20 @@ func (w *world) sampleCosts() {
 			sample(n.name, c.ran+c.besides)
 		}
 	}
-	server := func(n *node, messages int) { sample(n.name, time.Duration(n.messages+messages)*serverMessageCost) }
-	for _, m := range slices.Concat(w.control.raft.members, w.control.ledger.members) {
-		server(m.node, 0)
+	server := func(n *node, messages int, upkeep float64) {
+		sample(n.name, time.Duration(n.messages+messages)*serverMessageCost+time.Duration(upkeep*float64(at)))
+	}
+	for _, m := range w.control.raft.members {
+		server(m.node, 0, costs.controller)
+	}
+	for _, m := range w.control.ledger.members {
+		server(m.node, 0, costs.ledger)
 	}
 	for _, r := range w.control.relays {
 		dispatched := 0
 		for _, d := range r.desks {
 			dispatched += d.messages
 		}
-		server(r.node, dispatched)
+		server(r.node, dispatched, costs.relay)
 	}
 }
