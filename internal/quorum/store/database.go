@@ -56,7 +56,8 @@ type database struct {
 
 	closing context.Context
 	close   context.CancelCauseFunc
-	users   sync.RWMutex // read-locked by each user
+	entry   sync.RWMutex // keeps a new user and the start of closing apart
+	users   sync.WaitGroup
 }
 
 func (c Config) options() *pebble.Options {
@@ -112,24 +113,32 @@ func prepare(fs vfs.FS, dir string) error {
 
 // use keeps the database open while f runs, and ends f's context if it must close.
 func (d *database) use(ctx context.Context, f func(context.Context) error) error {
-	if !d.users.TryRLock() {
-		return ErrReplaced
+	if err := d.enter(); err != nil {
+		return err
 	}
-	defer d.users.RUnlock()
-	if d.closing.Err() != nil {
-		return context.Cause(d.closing)
-	}
+	defer d.users.Done()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(d.closing, func() { cancel(context.Cause(d.closing)) })()
 	return f(ctx)
 }
 
+func (d *database) enter() error {
+	d.entry.RLock()
+	defer d.entry.RUnlock()
+	err := context.Cause(d.closing)
+	if err == nil {
+		d.users.Add(1)
+	}
+	return err
+}
+
 // shut closes the database without flushing it.
 func (d *database) shut() error {
+	d.entry.Lock()
 	d.close(ErrReplaced)
-	d.users.Lock()
-	defer d.users.Unlock()
+	d.entry.Unlock()
+	d.users.Wait()
 	return d.DB.Close()
 }
 
