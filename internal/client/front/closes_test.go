@@ -170,18 +170,19 @@ func TestAHoldFailsNoRequestAtATimeoutThatIsNotWholeSeconds(t *testing.T) {
 	t.Parallel()
 	const timeout, hold = 1200 * time.Millisecond, 100 * time.Millisecond
 	pool, open := gated()
-	_, addr := startFront(t, serveTCP(t, func(server *net.TCPConn) {
+	f, addr := startFront(t, serveTCP(t, func(server *net.TCPConn) {
 		defer server.Close()
 		for in, used := bufio.NewReader(server), time.Now(); ; used = time.Now() {
 			if _, err := http.ReadRequest(in); err != nil || time.Since(used) > timeout {
 				return
 			}
 			_, _ = io.WriteString(server, lightAnswer)
-			time.AfterFunc(hold, open)
 		}
 	}), holding(t, time.Hour, pool))
-	w := caller(t, addr)
-	w.send(emptyPost).wantKept(t, "heavy:")
+	w := caller(t, addr).send(emptyPost)
+	awaitHolds(t, f, 1) // The hold is timed from when the front has the answer.
+	time.AfterFunc(hold, open)
+	w.wantKept(t, "heavy:")
 	time.Sleep(timeout - hold/2)
 	w.send(emptyPost).wantKept(t, "heavy:")
 }

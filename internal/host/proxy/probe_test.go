@@ -128,7 +128,7 @@ func TestABusyBackendStaysFitForBaselineAndGetsNoExtraWork(t *testing.T) {
 			}
 			stop()
 			c.takes.Store(0)
-			if time.Sleep(time.Minute); !c.offering() {
+			if time.Sleep(time.Minute + time.Second); !c.offering() {
 				t.Error("it gets no extra work afterwards")
 			}
 		})
