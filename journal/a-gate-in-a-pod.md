@@ -33,3 +33,24 @@ The gate announces its new size by connecting again, which needs no new message.
 ## Checks
 
 `EBB_TEST_CGROUP=/sys/fs/cgroup/cpu go test ./gate -run Cgroup` ran as root under cgroup v1. That machine has no CPU controller in v2, so v2 is tested only against files. No real pod was run, and stolen time is tested only with made-up counts.
+
+## Three misreadings, mended in 0.6
+
+A tester, which is a model, found the first and the last.
+
+**A cpuset that shrinks.** The count of cores was at least `runtime.NumCPU`, which is fixed at the start, in case the calling thread was pinned. It is now the union of that thread's mask and the first thread's. A gate that grows from one core also begins to watch its heap.
+
+**A container's own `/proc/stat`.** LXCFS numbers cores from 0, and may list only as many as the quota, while the mask has the machine's numbers. A gate on cores 8 to 11 read none, and one on 2 to 5 read half of its own.
+A machine lists every core of the mask, so a list that lacks one is a view, and all of it is read. Its idle time can stand still (lxcfs issue 500), so time that is not accounted for is idle. Its counts can be reset (issue 513), and that interval is dropped. This is tested only against files.
+
+**Requests such as 1500m.** A weight of 59 is 1500m by the older formula and 500m by the newer, and nothing in the container says which. So no reading is right for both.
+
+| Option | Verdict |
+|---|---|
+| The roundest, as before | 1500m and 2250m had no extra work. Five requests gained cores, unguarded. |
+| The least | Safe, but 51 of 208 requests lost cores under the older formula even with whole and half CPUs preferred. |
+| The Downward API | It is exact, but is an option, and `Cores` is one already. |
+| **The roundest that allows extra work, and where it may be less, the check for neighbors** | **Chosen.** The guess then only sizes the gate, and a measurement protects baseline, as in a pod with no request. |
+
+Of 208 requests up to 16 CPUs, 23 now lose cores under the older formula, against 34. None loses all, and the least is 3700m. Under the newer, 15 read too high, against 5, and nine of those are under one CPU. All 15 give way to neighbors.
+`TestEveryRequestOfACPUOrMoreHasExtraWorkAndNoneTakesANeighborsUnawares` checks every step of 50m under both.

@@ -1,5 +1,7 @@
 # Servers that refuse when they are full
 
+The proxy [no longer holds calls](proxy-never-holds.md). A Go gate with `Slots` still does.
+
 **Problem.** A tester, which is a model, put the proxy before a server that takes 8 calls and answers 503 past that. Baseline had 8 callers, so it always fit. With extra work, 9 of 9,214 requests failed.
 The proxy assumed that a displaced call waits in the backend, and allowed that for one call in 200.
 

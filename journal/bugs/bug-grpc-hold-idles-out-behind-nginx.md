@@ -1,6 +1,6 @@
 # A held gRPC answer left nginx a connection that was about to close
 
-**Open. The fix below was applied and then undone**, and is `bench/patches/goaway-ahead-of-held-answer.patch`.
+**Fixed [in another way](../limits-of-the-front.md#a-grpc-hold-and-the-backends-close). The fix below was applied and then undone**, and is `bench/patches/goaway-ahead-of-held-answer.patch`.
 
 - **Found by:** a tester, which is a model.
 - **How it showed:** nginx called the front, before grpcio with an idle timeout of 1 s and a plan of 1.3 s. About one call failed with 502 for every 130 to 240 long holds, most of them on no route.

@@ -108,7 +108,8 @@ func (r *refusing) fill() (served bool) {
 	eventually(r.t, "a full backend", func() bool { return r.inside.Load() == 2 })
 	r.release <- struct{}{}
 	r.release <- struct{}{}
-	return <-results && <-results
+	first, second := <-results, <-results
+	return first && second
 }
 
 // takesExtraWork reports whether a call of extra work would go to the backend now.
