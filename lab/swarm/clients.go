@@ -28,8 +28,9 @@ const (
 )
 
 type clientsSpec struct {
-	Relays                  []string
-	Count, Shards, Services int
+	Relays        []string
+	Count, Shards int
+	Shape
 	// Requests and Records are per second, over all the process's clients.
 	Requests, Records float64
 }
@@ -98,9 +99,9 @@ type clients struct {
 
 func startClients(s clientsSpec) *clients {
 	cs := &clients{spec: s, mark: mono.Now()}
-	all, rnd := services(s.Services), rand.New(rand.NewPCG(rand.Uint64(), 0))
+	all, rnd := s.services(), rand.New(rand.NewPCG(rand.Uint64(), 0))
 	for range s.Count {
-		c := &client{service: &all[pickService(rnd, len(all))], chooser: choose.NewChooser(rand.Uint64()), meter: meter.NewClient(rand.Uint64())}
+		c := &client{service: &all[pickUnevenly(rnd, len(all))], chooser: choose.NewChooser(rand.Uint64()), meter: meter.NewClient(rand.Uint64())}
 		c.Client = peer.StartClient(peer.ClientConfig{
 			Relays: s.Relays, Service: c.service.name, Chooser: c.chooser, Meter: c.meter, Logger: slog.New(slog.DiscardHandler),
 			OnGates: func(gates []peer.Gate) { cs.see(c, gates) },
@@ -137,7 +138,7 @@ func (cs *clients) see(c *client, gates []peer.Gate) {
 // load is open loop: what falls due is sent, however late, a bounded part at a time.
 func (cs *clients) load() {
 	rnd, began := rand.New(rand.NewPCG(rand.Uint64(), 0)), mono.Now()
-	var hints [3]choose.Hint
+	var hints hints
 	var sent, recorded int
 	for range time.Tick(loadEvery) {
 		elapsed, requests, attempts := mono.Now().Sub(began).Seconds(), 0, 0
@@ -175,7 +176,7 @@ func (cs *clients) record(c *client) {
 	ctx, cancel := context.WithTimeout(context.Background(), recordWithin)
 	defer cancel()
 	began := time.Now()
-	a := token.Assignment{Issued: began.Unix(), Segment: segments[0], SampleRate: 1}
+	a := token.Assignment{Issued: began.Unix(), Segment: c.service.segments[0], SampleRate: 1}
 	err := c.Record(ctx, c.Signer().Issue(a, "user"), rand.NormFloat64())
 	took := time.Since(began)
 	cs.mu.Lock()

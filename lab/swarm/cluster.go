@@ -1,6 +1,7 @@
 package swarm
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -23,6 +24,7 @@ const (
 	relayRole      = "relay"
 
 	groupSize         = 3
+	controllerCores   = 4
 	clientsPerProcess = 5000
 	loadPerProcess    = 25_000 // requests and records a second
 	gatesPerProcess   = 1000
@@ -37,6 +39,7 @@ type member struct {
 	*proc.Process
 	name    string
 	threads int
+	cores   []int // nil for those of the cluster
 	spec    spec
 	replies *json.Decoder
 }
@@ -49,7 +52,7 @@ type cluster struct {
 	cores      []int
 	supervisor *proc.Supervisor
 
-	controllers, ledgers, relays, hosts, replicas, clients []*member
+	controllers, ledgers, relays, hosts, replicas, clients, served []*member
 }
 
 // layOut gives each server a loopback address of its own, so that it can listen
@@ -67,7 +70,8 @@ func (c *cluster) layOut() {
 		}
 		return members
 	}
-	c.controllers, c.relays = group(controllerRole, groupSize, 4), group(relayRole, o.Relays, max(2, (o.Clients+o.Gates)/o.Relays/peersPerRelay+1))
+	c.controllers, c.relays = group(controllerRole, groupSize, controllerCores), group(relayRole, o.Relays, max(2, (o.Clients+o.Gates)/o.Relays/peersPerRelay+1))
+	c.setControllersApart()
 	if o.Records > 0 {
 		c.ledgers = group(ledgerRole, groupSize, 4)
 	}
@@ -81,7 +85,7 @@ func (c *cluster) layOut() {
 	shardCount := min(shards, features)
 	pool := func(name string, count, processes, shards int) (members []*member) {
 		for i := range processes {
-			s := &gatesSpec{Relays: addrs(c.relays), Pool: name, Process: fmt.Sprint(name, "-", i), Count: share(count, processes, i), Shards: shards, Services: o.Services}
+			s := &gatesSpec{Relays: addrs(c.relays), Pool: name, Process: fmt.Sprint(name, "-", i), Count: share(count, processes, i), Shards: shards, Shape: o.Shape}
 			members = append(members, &member{name: s.Process, threads: 2, spec: spec{Gates: s}})
 		}
 		return members
@@ -91,15 +95,31 @@ func (c *cluster) layOut() {
 	c.replicas = pool(replicaPool, replicas, min(replicas, replicaProcesses), 0)
 	requests := float64(o.Gates * requestsPerGate)
 	if o.StandIns {
-		requests = float64(o.Clients * requestsPerClient)
+		requests = float64(o.Clients) * cmp.Or(o.Rate, 1)
 	}
 	processes := 1 + (o.Clients-1)/clientsPerProcess
 	processes = max(processes, min(int(o.Records+requests)/loadPerProcess, o.Clients))
 	for i := range processes {
 		c.clients = append(c.clients, &member{name: fmt.Sprint("clients-", i), threads: 4, spec: spec{Clients: &clientsSpec{
-			Relays: addrs(c.relays), Count: share(o.Clients, processes, i), Shards: shardCount, Services: o.Services,
+			Relays: addrs(c.relays), Count: share(o.Clients, processes, i), Shards: shardCount, Shape: o.Shape,
 			Requests: requests / float64(processes), Records: o.Records / float64(processes),
 		}}})
+	}
+	if o.Served > 0 {
+		c.served = []*member{{name: servedName, threads: 2, spec: spec{Served: &servedSpec{Relays: addrs(c.relays), Shape: o.Shape, Rate: o.Served}}}}
+	}
+}
+
+// setControllersApart gives each controller cores of its own, or else all of them some, if that leaves the rest twice as many as one has.
+func (c *cluster) setControllersApart() {
+	for _, sets := range []int{groupSize, 1} {
+		if rest := len(c.cores) - sets*controllerCores; rest >= 2*controllerCores {
+			for i, m := range c.controllers {
+				m.cores = c.cores[rest+i%sets*controllerCores:][:controllerCores]
+			}
+			c.cores = c.cores[:rest]
+			return
+		}
 	}
 }
 
@@ -117,7 +137,10 @@ func (c *cluster) servers() []*member { return slices.Concat(c.controllers, c.le
 
 func (c *cluster) start(members ...*member) (err error) {
 	for _, m := range members {
-		m.Process, err = c.supervisor.Start(proc.Spec{Args: c.o.PartArgs, Env: []string{fmt.Sprint("GOMAXPROCS=", m.threads)}, Cores: c.cores, Log: c.log})
+		if m.cores == nil {
+			m.cores = c.cores
+		}
+		m.Process, err = c.supervisor.Start(proc.Spec{Args: c.o.PartArgs, Env: []string{fmt.Sprint("GOMAXPROCS=", m.threads)}, Cores: m.cores, Log: c.log})
 		if err != nil {
 			return err
 		}

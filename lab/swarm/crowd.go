@@ -1,6 +1,7 @@
 package swarm
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -26,16 +27,36 @@ type crowd struct {
 	groups      []*standInPeers
 	peers       []*standInPeer
 	draw        float64 // of a plan, on average
+	rate        float64 // of each client's requests
+	services    []crowdService
 
 	cancel  context.CancelFunc
 	running sync.WaitGroup
 
 	newsBytes, leaseBytes atomic.Int64 // both ways
+	requests, attempts    atomic.Int64
 
 	mu       sync.Mutex
 	renewals meter.Sketch
 	draws    []draw
-	compiled map[string]*choose.Compiled
+}
+
+// crowdService is what all the stand-ins have of one service.
+type crowdService struct {
+	service
+	// flood, if set, is the report that its clients send in place of their own.
+	flood   atomic.Pointer[ebbv1.ClientReport]
+	flooded atomic.Bool // it has been
+	// attempted is when one of its requests last attempted a plan.
+	attempted atomic.Int64
+
+	mu     sync.Mutex
+	recent []compiled // the latest last
+}
+
+type compiled struct {
+	encoded []byte
+	terms   *choose.Compiled
 }
 
 type draw struct {
@@ -45,8 +66,12 @@ type draw struct {
 
 // newCrowd makes the peers of all of a swarm's relays but one.
 func newCrowd(o Options, controllers []string) *crowd {
-	real, relays, all := o.real(), o.Relays-1, services(o.Services)
-	c := &crowd{controllers: controllers, draw: 2 * capFor(o.Gates) / float64(relays*plansPerSecond), compiled: map[string]*choose.Compiled{}}
+	real, relays, all := o.real(), o.Relays-1, o.services()
+	c := &crowd{controllers: controllers, draw: 2 * capFor(o.Gates) / float64(relays*plansPerSecond), rate: cmp.Or(o.Rate, 1)}
+	c.services = make([]crowdService, len(all))
+	for i := range all {
+		c.services[i].service = all[i]
+	}
 	for i := range relays {
 		c.groups = append(c.groups, &standInPeers{crowd: c, rnd: rand.New(rand.NewPCG(uint64(i), 1))})
 	}
@@ -56,7 +81,7 @@ func newCrowd(o Options, controllers []string) *crowd {
 	}
 	reports := map[bool]*ebbv1.GateReport{true: gateReport(replicaPool, renewsEvery), false: gateReport(servingPool, renewsEvery)}
 	for i := range o.Gates - real.Gates {
-		r := &ebbv1.GateRecord{Id: rnd.Uint64() | 1, Addr: fmt.Sprintf("host-%d.invalid:7420", i), Pool: all[pickService(rnd, len(all))].serving, Cores: 1}
+		r := &ebbv1.GateRecord{Id: rnd.Uint64() | 1, Addr: fmt.Sprintf("host-%d.invalid:7420", i), Pool: all[pickUnevenly(rnd, len(all))].serving, Cores: 1}
 		if k := i % 25; k >= 20 {
 			r.Pool = replicaPool
 		} else if k >= 16 {
@@ -66,10 +91,10 @@ func newCrowd(o Options, controllers []string) *crowd {
 	}
 	traffics := map[[2]int]*traffic{}
 	for range o.Clients - real.Clients {
-		group, s := rnd.IntN(relays), pickService(rnd, len(all))
+		group, s := rnd.IntN(relays), pickUnevenly(rnd, len(all))
 		t := traffics[[2]int{group, s}]
 		if t == nil {
-			t = &traffic{service: &all[s], chooser: choose.NewChooser(rnd.Uint64()), meter: meter.NewClient(rnd.Uint64())}
+			t = &traffic{crowdService: &c.services[s], chooser: choose.NewChooser(rnd.Uint64()), meter: meter.NewClient(rnd.Uint64())}
 			traffics[[2]int{group, s}] = t
 		}
 		add(group, &standInPeer{hello: &ebbv1.PeerHello{Protocol: peerwire.Protocol, Place: rnd.Uint64(), Service: all[s].name}, traffic: t})
@@ -77,8 +102,8 @@ func newCrowd(o Options, controllers []string) *crowd {
 	return c
 }
 
-// pickService makes the services uneven: of 150, the largest has 8% of the fleet and the smallest 0.3%.
-func pickService(rnd *rand.Rand, n int) int {
+// pickUnevenly picks a service or a segment. Of 150, the largest has 8% and the smallest 0.3%.
+func pickUnevenly(rnd *rand.Rand, n int) int {
 	x := rnd.Float64()
 	return int(x * x * float64(n))
 }
@@ -97,20 +122,19 @@ func (c *crowd) stop() {
 }
 
 // compile shares the work of reading terms among the stand-ins.
-func (c *crowd) compile(encoded []byte) *choose.Compiled {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	compiled := c.compiled[string(encoded)]
-	if compiled == nil {
-		if len(c.compiled) > 4096 {
-			clear(c.compiled)
+func (s *crowdService) compile(encoded []byte) *choose.Compiled {
+	const kept = 4
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, c := range slices.Backward(s.recent) {
+		if bytes.Equal(c.encoded, encoded) {
+			return c.terms
 		}
-		var terms ebbv1.Terms
-		_ = proto.Unmarshal(encoded, &terms) // Empty terms would show as no attempts.
-		compiled = choose.Compile(&terms)
-		c.compiled[string(encoded)] = compiled
 	}
-	return compiled
+	var terms ebbv1.Terms
+	_ = proto.Unmarshal(encoded, &terms) // Empty terms would show as no attempts.
+	s.recent = append(s.recent[max(len(s.recent)+1-kept, 0):], compiled{encoded, choose.Compile(&terms)})
+	return s.recent[len(s.recent)-1].terms
 }
 
 func (c *crowd) renewed(took time.Duration) {

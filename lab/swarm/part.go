@@ -18,6 +18,7 @@ type spec struct {
 	Server  *serverSpec
 	Gates   *gatesSpec
 	Clients *clientsSpec
+	Served  *servedSpec
 }
 
 type serverSpec struct {
@@ -30,8 +31,9 @@ type gatesSpec struct {
 	Relays []string
 	Pool   string
 	// Process is the host part of the gates' addresses, which nobody dials.
-	Process                 string
-	Count, Shards, Services int
+	Process       string
+	Count, Shards int
+	Shape
 }
 
 // Part plays one process of a swarm, as told on in, until in ends.
@@ -43,6 +45,9 @@ func Part(in io.Reader, out io.Writer) error {
 	}
 	if s.Clients != nil {
 		return startClients(*s.Clients).serve(orders, json.NewEncoder(out))
+	}
+	if s.Served != nil {
+		return serve(*s.Served, orders, json.NewEncoder(out))
 	}
 	ctx, orphaned := context.WithCancel(context.Background())
 	defer orphaned()
@@ -73,7 +78,7 @@ func startGate(s gatesSpec, index int) {
 	if s.Shards > 0 {
 		cfg.Shard = shardName(index % s.Shards)
 	}
-	if all := services(s.Services); s.Pool == servingPool {
+	if all := s.services(); s.Pool == servingPool {
 		cfg.Pool = all[index%len(all)].serving
 	}
 	last := mono.Now()

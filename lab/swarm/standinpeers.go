@@ -20,8 +20,6 @@ import (
 const (
 	// A client that its relay has told to relax renews half as often.
 	renewsEvery = 500 * time.Millisecond
-	// requestsPerClient is low to spare the machine. Reports hold sums and sketches, so their size hardly depends on it.
-	requestsPerClient = 1
 	// A stand-in's dispatcher is asked for plansPerSecond plans on average. Together they want twice
 	// the cap, and each one's part of that is drawn anew every demandShifts.
 	plansPerSecond, demandShifts = 200, 3 * time.Second
@@ -46,10 +44,11 @@ type standInPeer struct {
 
 // traffic is the requests of one service's clients at one stand-in. Whichever of them renews next reports it all.
 type traffic struct {
-	*service
+	*crowdService
 	chooser  *choose.Chooser
 	meter    *meter.Client
 	terms    *choose.Compiled
+	encoded  []byte        // those terms
 	covered  time.Duration // by the clients that have renewed since the last report
 	reported mono.Time
 }
@@ -106,15 +105,25 @@ func (ps *standInPeers) renewal(now mono.Time, p *standInPeer) *ebbv1.Renewal {
 	if t.covered += every; now.Sub(t.reported) < 400*time.Millisecond {
 		return m
 	}
-	var hints [3]choose.Hint
-	for range int(t.covered.Seconds()*requestsPerClient + ps.rnd.Float64()) {
+	if flood := t.flood.Load(); flood != nil {
+		m.ClientReport, t.covered, t.reported = proto.CloneOf(flood), 0, now
+		return m
+	}
+	var hints hints
+	var attempts int64
+	requests := int64(t.covered.Seconds()*ps.crowd.rate + ps.rnd.Float64())
+	for range requests {
 		in, took := t.request(ps.rnd, shards, &hints)
 		d := t.chooser.Decide(now, &in, ps.rnd.Uint64())
 		ending := d.Reason
 		if d.Plan != nil {
-			ending = choose.Enhanced
+			ending, attempts = choose.Enhanced, attempts+1
 		}
 		t.meter.Observe(&in, d, took, ending, 0)
+	}
+	ps.crowd.requests.Add(requests)
+	if ps.crowd.attempts.Add(attempts); attempts > 0 {
+		t.attempted.Store(int64(now))
 	}
 	m.ClientReport = t.meter.Drain(t.covered)
 	m.ClientReport.BacklogSeconds, t.covered, t.reported = 0, 0, now
@@ -139,11 +148,12 @@ func (ps *standInPeers) tell(now mono.Time, core *fanout.Relay, p *standInPeer) 
 	if p.relaxed = g.GetRelax(); p.client.Accept(now, lease.OfferFrom(g.GetOffer())) {
 		p.note(now, p.client.Expires(), false)
 	}
-	if g.GetTerms() != nil {
-		if terms := ps.crowd.compile(g.GetTerms()); terms != p.traffic.terms {
-			p.traffic.terms = terms
-			p.traffic.chooser.Renew(now, terms, p.client.Expires())
-		}
+	t := p.traffic
+	if encoded := g.GetTerms(); len(encoded) > 0 && (t.encoded == nil || &encoded[0] != &t.encoded[0]) {
+		t.encoded, t.terms = encoded, t.compile(encoded)
+	}
+	if g.GetOffer() != nil && t.terms != nil {
+		t.chooser.Renew(now, t.terms, p.client.Expires())
 	}
 }
 

@@ -75,7 +75,7 @@ func (r *run) coldStart(ctx context.Context) error {
 		return err
 	}
 	began := mono.Now()
-	if err := r.start(slices.Concat(r.hosts, r.replicas, r.clients)...); err != nil {
+	if err := r.start(slices.Concat(r.hosts, r.replicas, r.clients, r.served)...); err != nil {
 		return err
 	}
 	if err := r.noteRenewal(ctx, began); err != nil || !r.o.StandIns {
@@ -144,7 +144,10 @@ func (r *run) steady(ctx context.Context) error {
 		err = errors.Join(err, done())
 	}
 	r.noteHarm(t)
-	return err
+	asked := time.Now()
+	_, statusErr := r.leader(ctx)
+	r.note("status", time.Since(asked).Seconds(), "s")
+	return errors.Join(err, statusErr)
 }
 
 // attempted is the share of requests that attempted a plan, in each whole second.
@@ -160,6 +163,7 @@ func (t *total) attempted() (shares []float64) {
 func (r *run) noteHarm(t *total) {
 	r.note("clients that changed relay", float64(t.Moved), "")
 	r.note("least lease left", t.LeastLease.Seconds(), "s")
+	r.lapsed = r.lapsed || t.LeastLease <= 0
 	r.note("live gates dropped, per client", float64(t.Losses)/float64(r.o.real().Clients), "")
 	r.note("attempted share, lowest second", slices.Min(t.attempted()), "")
 	r.note("attempted share, highest second", slices.Max(t.attempted()), "")

@@ -1,6 +1,6 @@
 // Package swarm measures the control plane at scale on one machine. Real
 // controller and relay processes serve real client and gate sessions, thousands
-// to a process, on loopback sockets. No extra work is done.
+// to a process, on loopback sockets. No extra work is done, except by the one service that Options.Served adds.
 package swarm
 
 import (
@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/client/choose"
 	"github.com/lanternfeed/ebb/internal/control/controller"
 	"github.com/lanternfeed/ebb/internal/control/directory"
 	"github.com/lanternfeed/ebb/internal/control/fanout"
@@ -27,6 +28,8 @@ const (
 	MinGates   = 10
 	MaxGates   = directory.MaxGates
 	MaxRecords = 2_000_000
+	MaxRate    = 1000
+	MaxServed  = 10_000
 
 	peersPerRelay = 2000
 )
@@ -39,8 +42,13 @@ type Options struct {
 	// StandIns leaves one real relay, with its share of real sessions. The other relays and their peers
 	// are stand-ins, which the controllers cannot tell from real ones, and which take far less CPU.
 	StandIns bool
-	// Services is how many services share the fleet. Zero means one.
-	Services int
+	Shape
+	// Rate is the requests a second of each client, if there are stand-ins. Zero means one.
+	Rate float64
+	// Served adds a service that really serves so many requests a second, through the SDK, the real relay and a gate.
+	Served float64
+	// Strict fails the run if any lease lapses after the start and before the controllers are all killed.
+	Strict bool
 	// Records is how many outcomes the clients record a second, in all. With none
 	// there is no ledger.
 	Records float64
@@ -80,6 +88,18 @@ func (o *Options) Validate() error {
 		return fmt.Errorf("stand-ins: each relay needs at least %d gates and one client", MinGates)
 	case o.Services < 0 || o.Services >= config.MaxServices:
 		return fmt.Errorf("services: must be at most %d, since each has a cap and all share one more", config.MaxServices-1)
+	case o.Plans < 0 || o.Plans > choose.MaxPlans:
+		return fmt.Errorf("plans: must be at most %d", choose.MaxPlans)
+	case o.Segments < 0 || o.Segments > config.MaxSegments:
+		return fmt.Errorf("segments: must be at most %d", config.MaxSegments)
+	case !(o.Rate >= 0 && o.Rate <= MaxRate):
+		return fmt.Errorf("rate: must be from 0 to %d", MaxRate)
+	case !(o.Served >= 0 && o.Served <= MaxServed) || o.Served > 0 && !o.StandIns:
+		return fmt.Errorf("served: must be from 0 to %d, and needs stand-ins", MaxServed)
+	case o.Strict && !o.StandIns:
+		return errors.New("strict: needs stand-ins")
+	case len(configuration(*o)) > config.MaxBytes:
+		return fmt.Errorf("plans: so many for each service make a configuration of over %d bytes", config.MaxBytes)
 	case o.Steady < time.Second:
 		return errors.New("steady: must be at least 1s")
 	}
@@ -109,6 +129,7 @@ type run struct {
 	admin   *admin.Client
 	crowd   *crowd // nil until stand-ins run
 	step    string
+	lapsed  bool // a real session's lease has, in this step
 	figures []Figure
 }
 
@@ -137,13 +158,14 @@ func Run(ctx context.Context, o Options) (_ []Figure, err error) {
 		}
 	}()
 	r.layOut()
+	defer proc.PinSelf(r.cores)()
 	if r.admin, err = admin.Dial(transport.Config{}, addrs(r.controllers)); err != nil {
 		return nil, err
 	}
 	defer r.admin.Close()
 	r.supervisor = proc.NewSupervisor()
 	defer r.supervisor.Close()
-	defer kill(slices.Concat(r.servers(), r.hosts, r.replicas, r.clients)...)
+	defer kill(slices.Concat(r.servers(), r.hosts, r.replicas, r.clients, r.served)...)
 
 	err = r.takeSteps(ctx)
 	return r.figures, err
@@ -160,7 +182,7 @@ func (r *run) takeSteps(ctx context.Context) error {
 		if r.step = s.name; o.Progress != nil {
 			o.Progress(s.name + ": " + s.story)
 		}
-		watched := r.watchCrowd(ctx)
+		watched := r.watchCrowd(ctx, i > 0 && s.name != "decay")
 		if err := errors.Join(s.take(r, ctx), watched()); err != nil {
 			return err
 		}
