@@ -1,7 +1,6 @@
 package swarm
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -16,6 +15,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/client/choose"
 	"github.com/lanternfeed/ebb/internal/control/meter"
+	"github.com/lanternfeed/ebb/internal/control/patch"
 	"github.com/lanternfeed/ebb/internal/control/renew"
 	"github.com/lanternfeed/ebb/internal/wire/peerwire"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -55,8 +55,8 @@ type crowdService struct {
 }
 
 type compiled struct {
-	encoded []byte
-	terms   *choose.Compiled
+	text  *patch.Text
+	terms *choose.Compiled
 }
 
 type draw struct {
@@ -97,7 +97,7 @@ func newCrowd(o Options, controllers []string) *crowd {
 			t = &traffic{crowdService: &c.services[s], chooser: choose.NewChooser(rnd.Uint64()), meter: meter.NewClient(rnd.Uint64())}
 			traffics[[2]int{group, s}] = t
 		}
-		add(group, &standInPeer{hello: &ebbv1.PeerHello{Protocol: peerwire.Protocol, Place: rnd.Uint64(), Service: all[s].name}, traffic: t})
+		add(group, &standInPeer{hello: &ebbv1.PeerHello{Protocol: peerwire.Protocol, Place: rnd.Uint64(), Service: all[s].name, TakesPatches: true}, traffic: t})
 	}
 	return c
 }
@@ -121,19 +121,30 @@ func (c *crowd) stop() {
 	c.running.Wait()
 }
 
-// compile shares the work of reading terms among the stand-ins.
-func (s *crowdService) compile(encoded []byte) *choose.Compiled {
-	const kept = 4
+// compile shares the work of reading terms among the stand-ins. It returns nil for a patch to terms that it has forgotten.
+func (s *crowdService) compile(g *ebbv1.PeerGrant) *choose.Compiled {
+	const kept = 8
+	var text *patch.Text
+	sum := g.GetTermsPatch().GetSum()
+	if g.GetTerms() != nil {
+		text = patch.Of(g.GetTerms())
+		sum = text.Sum()
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, c := range slices.Backward(s.recent) {
-		if bytes.Equal(c.encoded, encoded) {
+		if c.text.Sum() == sum {
 			return c.terms
+		} else if text == nil {
+			text, _ = patch.Apply(g.GetTermsPatch(), c.text)
 		}
 	}
+	if text == nil {
+		return nil
+	}
 	var terms ebbv1.Terms
-	_ = proto.Unmarshal(encoded, &terms) // Empty terms would show as no attempts.
-	s.recent = append(s.recent[max(len(s.recent)+1-kept, 0):], compiled{encoded, choose.Compile(&terms)})
+	_ = proto.Unmarshal(text.Bytes(), &terms) // Empty terms would show as no attempts.
+	s.recent = append(s.recent[max(len(s.recent)+1-kept, 0):], compiled{text, choose.Compile(&terms)})
 	return s.recent[len(s.recent)-1].terms
 }
 

@@ -1,6 +1,7 @@
 package swarm
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"sync/atomic"
@@ -45,10 +46,12 @@ type standInPeer struct {
 // traffic is the requests of one service's clients at one stand-in. Whichever of them renews next reports it all.
 type traffic struct {
 	*crowdService
-	chooser  *choose.Chooser
-	meter    *meter.Client
-	terms    *choose.Compiled
-	encoded  []byte        // those terms
+	chooser *choose.Chooser
+	meter   *meter.Client
+	terms   *choose.Compiled
+	// Their last terms were these, whole or as a patch.
+	whole    *byte
+	patch    *ebbv1.TermsPatch
 	covered  time.Duration // by the clients that have renewed since the last report
 	reported mono.Time
 }
@@ -149,8 +152,10 @@ func (ps *standInPeers) tell(now mono.Time, core *fanout.Relay, p *standInPeer) 
 		p.note(now, p.client.Expires(), false)
 	}
 	t := p.traffic
-	if encoded := g.GetTerms(); len(encoded) > 0 && (t.encoded == nil || &encoded[0] != &t.encoded[0]) {
-		t.encoded, t.terms = encoded, t.compile(encoded)
+	if whole := g.GetTerms(); len(whole) > 0 && &whole[0] != t.whole {
+		t.whole, t.terms = &whole[0], t.compile(g)
+	} else if g.GetTermsPatch() != nil && g.GetTermsPatch() != t.patch {
+		t.patch, t.terms = g.GetTermsPatch(), cmp.Or(t.compile(g), t.terms)
 	}
 	if g.GetOffer() != nil && t.terms != nil {
 		t.chooser.Renew(now, t.terms, p.client.Expires())

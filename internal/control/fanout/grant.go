@@ -72,7 +72,8 @@ func (r *Relay) Grant(now mono.Time, p *Peer) *ebbv1.PeerGrant {
 	grant.Offer = p.offer(r.lease.Version(), r.expires(p))
 	grant.UnixMs = r.unixMs + now.Sub(r.grantedAt).Milliseconds()
 	if r.isCut(p) || p.terms != p.service.terms && (p.terms == termsID{} || now.Sub(p.termsAt) >= termsEvery) {
-		grant.Terms, p.terms, p.termsAt = r.termsFor(p), p.service.terms, now
+		r.writeTerms(grant, p)
+		p.termsAt = now
 	}
 	if p.cuts, p.zoneChanges = p.service.cuts, r.zoneChanges; p.keys != r.keys {
 		grant.Key, p.keys = r.key, r.keys

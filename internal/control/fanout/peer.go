@@ -54,6 +54,8 @@ type Peer struct {
 	sent              mono.Time // its last grant or heartbeat
 	reader            directory.Reader
 	terms             termsID
+	variant           variant // of those terms
+	takesPatches      bool
 	termsAt           mono.Time
 	cuts              cutID
 	keys, zoneChanges uint64
@@ -98,7 +100,7 @@ func (r *Relay) Join(hello *ebbv1.PeerHello) (*Peer, error) {
 	if hello.GetProtocol() < peerwire.MinProtocol {
 		return nil, errTooOld
 	}
-	p := &Peer{heard: r.awake, zone: spelling.Key(cmp.Or(hello.GetGate().GetZone(), hello.GetZone())), reader: directory.Reader{Cell: spelling.Key(hello.GetCell())}}
+	p := &Peer{heard: r.awake, takesPatches: hello.GetTakesPatches(), zone: spelling.Key(cmp.Or(hello.GetGate().GetZone(), hello.GetZone())), reader: directory.Reader{Cell: spelling.Key(hello.GetCell())}}
 	if record := hello.GetGate(); record != nil {
 		record.Pool, record.Cell, record.Zone = spelling.Key(record.Pool), spelling.Key(record.Cell), p.zone
 		if err := directory.Check(record); err != nil {
@@ -171,7 +173,9 @@ func (r *Relay) Renew(now mono.Time, p *Peer, m *ebbv1.Renewal) error {
 	}
 	p.request, p.received = m.GetRequest(), now
 	if g == nil {
-		p.heard = r.awake
+		if p.heard = r.awake; m.GetLacksTerms() {
+			p.terms = termsID{}
+		}
 		at := r.locate(p)
 		meter.Locate(m.GetClientReport(), at.Zone, at.Cell)
 		p.service.merger.AddClient(m.GetClientReport())

@@ -184,7 +184,7 @@ func (r *Relay) Request(now mono.Time) *ebbv1.RelayRequest {
 	req := &ebbv1.RelayRequest{
 		Request: r.awaited, Report: report, Clients: uint32(len(r.clients)),
 		Services: r.describeServices(now, reportsBytes-proto.Size(report)), TermsEpoch: r.services[""].terms.epoch, TermsNumber: r.services[""].terms.number, Leased: r.lease.Left(now) > 0,
-		Relay: r.cfg.Seed, EndsTerms: true, OwnClaim: claim, Claims: r.claims(now), Delegation: r.delegation.GetNumber(),
+		Relay: r.cfg.Seed, EndsTerms: true, TakesPatches: true, OwnClaim: claim, Claims: r.claims(now), Delegation: r.delegation.GetNumber(),
 	}
 	if !req.Leased {
 		req.Delegation = 0 // A cluster that was made anew may have the same epoch and number.
@@ -199,11 +199,11 @@ func (r *Relay) Granted(now mono.Time, g *ebbv1.RelayGrant) {
 	offer := lease.OfferFrom(g.GetOffer())
 	terms := termsID{offer.Version.Epoch, g.GetTermsNumber()}
 	anew := offer.Version.Epoch != r.lease.Version().Epoch || r.lease.Left(now) == 0
-	if g.Terms == nil && terms != r.services[""].terms || !r.lease.Accept(now, offer) {
+	if g.Terms == nil && g.TermsPatch == nil && terms != r.services[""].terms || !r.lease.Accept(now, offer) {
 		return
 	}
 	r.answered = max(r.answered, offer.Request)
-	r.hurry = r.quota.apply(now, g) || r.hurry
+	r.hurry = r.quota.apply(now, g) || r.hurry || g.GetMoreTerms()
 	if offer.Request == r.awaited {
 		r.awaited = 0
 	}

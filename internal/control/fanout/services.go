@@ -11,6 +11,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/control/lease"
 	"github.com/lanternfeed/ebb/internal/control/meter"
+	"github.com/lanternfeed/ebb/internal/control/patch"
 	"github.com/lanternfeed/ebb/internal/ops/config"
 	"github.com/lanternfeed/ebb/internal/wire/peerwire"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -121,10 +122,10 @@ func (r *Relay) takeTerms(g *ebbv1.RelayGrant) {
 			}
 		}
 	}
-	r.services[""].take(epoch, g.GetTermsNumber(), g.Terms, g.GetCuts())
+	r.services[""].take(epoch, &ebbv1.ServiceTerms{Number: g.GetTermsNumber(), Terms: g.Terms, Patch: g.GetTermsPatch(), Cuts: g.GetCuts()})
 	for _, t := range g.GetServices() {
 		if s := r.services[t.GetName()]; s != nil {
-			s.take(epoch, t.GetNumber(), t.GetTerms(), t.GetCuts())
+			s.take(epoch, t)
 		}
 	}
 }
@@ -150,27 +151,41 @@ func sameMessages[M proto.Message](a, b []M) bool {
 	return slices.EqualFunc(a, b, func(x, y M) bool { return proto.Equal(x, y) })
 }
 
-func (s *service) take(epoch, number uint64, terms []byte, cuts uint64) {
-	if terms != nil {
-		s.terms, s.encoded = termsID{epoch, number}, zonedTerms{whole: terms}
+// take forgets the service's terms if a patch does not fit them. Its clients then wait until the leader has sent them whole.
+func (s *service) take(epoch uint64, t *ebbv1.ServiceTerms) {
+	id := termsID{epoch, t.GetNumber()}
+	if t.GetTerms() != nil {
+		s.terms = id
+		s.encoded.add(id, patch.Of(t.GetTerms()))
+	} else if t.GetPatch() != nil {
+		if text, err := s.encoded.whole.Apply(t.GetPatch()); err != nil {
+			s.terms, s.encoded = termsID{}, zonedTerms{}
+		} else {
+			s.terms = id
+			s.encoded.add(id, text)
+		}
 	}
-	if cuts > 0 { // A new leader counts its cuts from zero, and its first terms are no cut.
-		s.cuts = cutID{epoch, cuts}
+	if t.GetCuts() > 0 { // A new leader counts its cuts from zero, and its first terms are no cut.
+		s.cuts = cutID{epoch, t.GetCuts()}
 	}
 }
 
-// stoppedTerms stops any encoded terms that it is appended to.
-var stoppedTerms, _ = proto.Marshal(&ebbv1.Terms{Stopped: true})
-
-// termsFor returns a client's terms: its service's, with its zone's prices. They are stopped
-// if the zone that it states is, or has a limit that no prices would keep it to.
-func (r *Relay) termsFor(p *Peer) []byte {
-	zoned, at := &p.service.encoded, r.locate(p)
-	terms := zoned.in(at.Zone)
-	if z := lease.ZoneIn(r.delegation, p.zone); z != nil && (z.GetStopped() || z.GetLimit() == 0 || zoned.omits(at.Zone)) {
-		return slices.Concat(terms, stoppedTerms)
+// writeTerms gives a client its service's terms, with its zone's prices. They are stopped if
+// the zone that it states is, or has a limit that no prices would keep it to.
+func (r *Relay) writeTerms(grant *ebbv1.PeerGrant, p *Peer) {
+	zoned := &p.service.encoded
+	v := zoned.variantFor(r.locate(p).Zone)
+	if z := lease.ZoneIn(r.delegation, p.zone); z != nil && (z.GetStopped() || z.GetLimit() == 0 || zoned.omits(v)) {
+		v.stopped = true
 	}
-	return terms
+	sent := zoned.as(v)
+	if p.takesPatches && v == p.variant {
+		grant.TermsPatch = sent.From(p.terms)
+	}
+	if grant.TermsPatch == nil {
+		grant.Terms = sent.Latest().Bytes()
+	}
+	p.terms, p.variant = p.service.terms, v
 }
 
 // isCut reports whether a client's terms must be replaced at once.
@@ -180,5 +195,5 @@ func (r *Relay) isCut(p *Peer) bool {
 
 // mayLease reports whether a client may share the relay's lease.
 func (r *Relay) mayLease(p *Peer) bool {
-	return r.answered >= p.needs && p.service.encoded.whole != nil
+	return r.answered >= p.needs && p.service.encoded.whole.Latest() != nil
 }

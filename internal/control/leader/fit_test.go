@@ -43,7 +43,7 @@ func TestTermsAlwaysFitAGrant(t *testing.T) {
 			terms.Pools[pool].Shards = append(terms.Pools[pool].Shards, &ebbv1.ShardTerms{Name: fmt.Sprintf("%0*d", meter.MaxName, i), Price: 1})
 		}
 	}
-	fitted, leftOut := services.Fit(terms)
+	fitted, leftOut := services.Shrink(terms, proto.Size(terms)-services.MaxTerms)
 	if size := proto.Size(fitted); size > services.MaxTerms || size < services.MaxTerms-1024 {
 		t.Errorf("the terms are %d bytes, with room for %d", size, services.MaxTerms)
 	}

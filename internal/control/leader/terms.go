@@ -4,10 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/control/lease"
+	"github.com/lanternfeed/ebb/internal/control/patch"
 	"github.com/lanternfeed/ebb/internal/control/services"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -17,13 +16,19 @@ const (
 	obeyWithin = 400 * time.Millisecond
 	// stoppedNumber sets such terms apart from those that they were made of.
 	stoppedNumber = 1 << 62
+	// A grant has about wholeTermsBytes of whole terms at most, so that a relay that lacks many is not kept waiting for its own lease.
+	wholeTermsBytes = 4 << 20
 )
 
 // terms are one service's.
 type terms struct {
-	priced *ebbv1.ServiceTerms
-	// sent is priced, unless they are stopped.
-	sent         *ebbv1.ServiceTerms
+	// priced is the service's latest, with its serial. They have been sent, unless stopped is set.
+	priced  *patch.Text
+	serial  uint64
+	stopped bool
+	// sent has the recent ones by their numbers. cuts is the leader's count at their last cut.
+	sent         patch.History[uint64]
+	number, cuts uint64
 	unsentShards int // those that they have no room for
 	// expires is lease.Max after the start of the service's last turn under the settings then in force. No client holds them for longer.
 	expires mono.Time
@@ -38,30 +43,30 @@ func (l *Leader) takeTerms(c services.Change) {
 		t = &terms{settings: l.decided.settings}
 		l.terms[c.Service] = t
 	}
-	stopped, commanded := t.sent != t.priced, !c.Settings.Same(t.settings)
+	commanded := !c.Settings.Same(t.settings)
 	if c.Terms != nil {
-		t.priced, t.unsentShards = &ebbv1.ServiceTerms{Name: c.Service, Number: c.Terms.Serial, Terms: c.Encoded}, c.UnsentShards
+		t.priced, t.serial, t.unsentShards = c.Text, c.Terms.Serial, c.UnsentShards
 	}
 	if t.settings = c.Settings; c.Settings.Same(l.settings) {
 		t.expires = c.At.Add(lease.Max)
 	}
 	if !l.settings.Tightens(t.settings) {
 		t.obeyBy = 0
-	} else if stopped {
+	} else if t.stopped {
 		return
 	}
-	if c.Terms != nil || stopped {
-		t.priced = l.send(t, t.priced.Number, t.priced.Terms, c.Cut || commanded || stopped)
+	if c.Terms != nil || t.stopped {
+		l.send(t, t.serial, t.priced, c.Cut || commanded || t.stopped)
+		t.stopped = false
 	}
 }
 
-func (l *Leader) send(t *terms, number uint64, encoded []byte, cut bool) *ebbv1.ServiceTerms {
-	t.sent = &ebbv1.ServiceTerms{Name: t.priced.Name, Number: number, Terms: encoded, Cuts: t.sent.GetCuts()}
-	if cut {
+func (l *Leader) send(t *terms, number uint64, text *patch.Text, cut bool) {
+	if t.sent.Add(number, text); cut {
 		l.cuts++
-		t.sent.Cuts = l.cuts
+		t.cuts = l.cuts
 	}
-	return t.sent
+	t.number = number
 }
 
 // stopDisobedient stops the terms of the services that are slow to price a stop or a limit.
@@ -69,7 +74,7 @@ func (l *Leader) stopDisobedient(now mono.Time) {
 	var late []string
 	for name, t := range l.terms {
 		switch {
-		case t.sent != t.priced || !l.settings.Tightens(t.settings):
+		case t.stopped || !l.settings.Tightens(t.settings):
 		case t.obeyBy == 0:
 			t.obeyBy = now.Add(obeyWithin)
 		case now >= t.obeyBy:
@@ -79,8 +84,8 @@ func (l *Leader) stopDisobedient(now mono.Time) {
 	slices.Sort(late)
 	for _, name := range late {
 		t := l.terms[name]
-		stopped, _ := proto.MarshalOptions{}.MarshalAppend(slices.Clip(t.priced.Terms), &ebbv1.Terms{Stopped: true}) // A flag cannot fail.
-		l.send(t, t.priced.Number|stoppedNumber, stopped, true)
+		l.send(t, t.serial|stoppedNumber, patch.Join(slices.Concat(t.priced.Fields(), patch.FieldsOf(&ebbv1.Terms{Stopped: true}))), true)
+		t.stopped = true
 	}
 }
 
@@ -97,18 +102,40 @@ func (l *Leader) termsExpire(req *ebbv1.RelayRequest) mono.Time {
 
 // writeTerms gives a relay the terms that it lacks, of the services that it has clients of, and says how long each lasts.
 func (l *Leader) writeTerms(now mono.Time, grant *ebbv1.RelayGrant, req *ebbv1.RelayRequest) {
-	lacks := func(t *terms, epoch, number uint64) bool { return epoch != l.epoch || number != t.sent.Number }
+	// lacked returns nil if the relay has the terms.
+	lacked := func(t *terms, epoch, number uint64) *ebbv1.ServiceTerms {
+		if epoch == l.epoch && number == t.number {
+			return nil
+		}
+		sent := &ebbv1.ServiceTerms{Number: t.number, Cuts: t.cuts}
+		if epoch == l.epoch && req.GetTakesPatches() {
+			sent.Patch = t.sent.From(number)
+		}
+		if sent.Patch == nil {
+			sent.Terms = t.sent.Latest().Bytes()
+		}
+		return sent
+	}
 	first := l.terms[""]
-	if grant.TermsNumber, grant.Cuts = first.sent.Number, first.sent.Cuts; lacks(first, req.GetTermsEpoch(), req.GetTermsNumber()) {
-		grant.Terms = first.sent.Terms
+	grant.TermsNumber, grant.Cuts = first.number, first.cuts
+	if sent := lacked(first, req.GetTermsEpoch(), req.GetTermsNumber()); sent != nil {
+		grant.Terms, grant.TermsPatch = sent.Terms, sent.Patch
 	}
 	grant.TermsLives = append(make([]*ebbv1.TermsLife, 0, 1+len(req.GetServices())), &ebbv1.TermsLife{LifeNs: int64(lease.Life(first.expires, now))})
+	room := wholeTermsBytes
 	for _, s := range req.GetServices() {
-		if t := l.terms[s.GetName()]; t != nil {
-			grant.TermsLives = append(grant.TermsLives, &ebbv1.TermsLife{Service: s.GetName(), LifeNs: int64(lease.Life(t.expires, now))})
-			if lacks(t, s.GetTermsEpoch(), s.GetTermsNumber()) {
-				grant.Services = append(grant.Services, t.sent)
-			}
+		t := l.terms[s.GetName()]
+		if t == nil {
+			continue
 		}
+		if sent := lacked(t, s.GetTermsEpoch(), s.GetTermsNumber()); sent != nil {
+			if room <= 0 && sent.Patch == nil && req.GetEndsTerms() {
+				grant.MoreTerms = true
+				continue // With no life, the terms that it has are not extended.
+			}
+			sent.Name, room = s.GetName(), room-len(sent.Terms)
+			grant.Services = append(grant.Services, sent)
+		}
+		grant.TermsLives = append(grant.TermsLives, &ebbv1.TermsLife{Service: s.GetName(), LifeNs: int64(lease.Life(t.expires, now))})
 	}
 }

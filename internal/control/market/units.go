@@ -33,9 +33,9 @@ func Unscaled(plan *pb.PlanTerms, v *pb.ValueTerms) *pb.ValueTerms {
 	return v
 }
 
-// Normalized returns terms that lead to the same choices, in a unit of value in which a millisecond of their usual work is
-// worth 1. Dispatchers serve the most valuable work first, so services whose units differ would otherwise not be equals there.
-func Normalized(t *pb.Terms) *pb.Terms {
+// UnitOf returns what to multiply the terms' values by, so that a millisecond of their usual work is worth 1.
+// Dispatchers serve the most valuable work first, so services whose units differ would otherwise not be equals there.
+func UnitOf(t *pb.Terms) float64 {
 	var logs, plans float64
 	for _, p := range t.Plans {
 		var costMs float64
@@ -46,7 +46,21 @@ func Normalized(t *pb.Terms) *pb.Terms {
 			logs, plans = logs+math.Log(usual), plans+1
 		}
 	}
-	by := math.Exp(-ratio(logs, plans))
+	return math.Exp(-ratio(logs, plans))
+}
+
+// ScaledSegment returns a copy of a segment's terms as Scaled would have them.
+func ScaledSegment(s *pb.SegmentTerms, by float64) *pb.SegmentTerms {
+	s = proto.CloneOf(s)
+	s.Bar *= by
+	for _, v := range s.Plans {
+		scaleValue(v, by)
+	}
+	return s
+}
+
+// Scaled returns a copy of the terms that leads to the same choices in another unit of value.
+func Scaled(t *pb.Terms, by float64) *pb.Terms {
 	t = proto.CloneOf(t)
 	for i, p := range t.Plans {
 		ScaleValues(t, i, by)

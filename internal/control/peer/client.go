@@ -137,7 +137,7 @@ func (c *Client) results(r *ebbv1.RecordResults) { c.outbox.results(r) }
 func (c *Client) riders() []link.Frame { return c.outbox.takeAll().frames() }
 
 func (c *Client) renewal(now mono.Time) *ebbv1.Renewal {
-	r := &ebbv1.Renewal{Request: c.lease.Ask(now)}
+	r := &ebbv1.Renewal{Request: c.lease.Ask(now), LacksTerms: c.lease.LacksTerms()}
 	if span := now.Sub(c.reported); span >= renew.ClientReportEvery {
 		r.ClientReport, c.reported = c.cfg.Meter.Drain(span), now
 	}

@@ -58,8 +58,9 @@ func TestWorthDecidesBetweenPlansThroughAChangeOfLeader(t *testing.T) {
 
 func TestNormalizedTermsLeadToTheSameChoices(t *testing.T) {
 	w := settled(t, twoLevers+"segments: {rich: {max_coverage: 30%}}")
+	unit := market.UnitOf(w.out.Terms)
 	var choosers [2]*choose.Chooser
-	for i, terms := range []*choose.Compiled{w.terms, choose.Compile(market.Normalized(w.out.Terms))} {
+	for i, terms := range []*choose.Compiled{w.terms, choose.Compile(market.Scaled(w.out.Terms, unit))} {
 		choosers[i] = choose.NewChooser(1)
 		choosers[i].Renew(0, terms, w.now.Add(time.Hour))
 		choosers[i].Capacity(0, "spot", 3)

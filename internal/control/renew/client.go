@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/control/lease"
+	"github.com/lanternfeed/ebb/internal/control/patch"
 	"github.com/lanternfeed/ebb/internal/wire/peerwire"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -24,10 +25,12 @@ type Gate struct {
 type Client struct {
 	lease.Holder
 	sequence uint64
-	terms    []byte
-	cell     *string // nil until a relay has said
-	groups   []group // by pool and shard
-	cores    map[string]uint32
+	terms    *patch.Text
+	// misfit says that a patch did not fit. No lease is then taken until whole terms have come.
+	misfit bool
+	cell   *string // nil until a relay has said
+	groups []group // by pool and shard
+	cores  map[string]uint32
 }
 
 // group is the listed gates of one pool or shard.
@@ -51,16 +54,22 @@ func (c *Client) Apply(now mono.Time, g *ebbv1.PeerGrant) (renewed, gatesChanged
 	c.sequence = next
 	// Terms are kept even from a grant that is refused, as they are sent only once.
 	if g.GetTerms() != nil {
-		c.terms = g.GetTerms()
+		c.terms, c.misfit = patch.Of(g.GetTerms()), false
+	} else if g.GetTermsPatch() != nil {
+		c.terms, _ = patch.Apply(g.GetTermsPatch(), c.terms)
+		c.misfit = c.terms == nil
 	}
 	if view := g.GetView(); view != nil {
 		c.see(now, view)
 	}
-	return c.Accept(now, lease.OfferFrom(g.GetOffer())), g.GetView() != nil
+	return !c.misfit && c.Accept(now, lease.OfferFrom(g.GetOffer())), g.GetView() != nil
 }
 
 // Terms returns the encoded terms last received.
-func (c *Client) Terms() []byte { return c.terms }
+func (c *Client) Terms() []byte { return c.terms.Bytes() }
+
+// LacksTerms reports whether the next renewal must ask for whole terms.
+func (c *Client) LacksTerms() bool { return c.misfit }
 
 // Cell returns the cell that the relay has put the client in. It can change only
 // when Apply reports that the gates may have.
@@ -68,7 +77,7 @@ func (c *Client) Cell() string { return *cmp.Or(c.cell, new(string)) }
 
 // Hello greets a relay. cell is the one that the client names, if any.
 func (c *Client) Hello(place uint64, cell string) *ebbv1.PeerHello {
-	return &ebbv1.PeerHello{Protocol: peerwire.Protocol, Place: place, Cell: cell, FormerCell: c.cell}
+	return &ebbv1.PeerHello{Protocol: peerwire.Protocol, Place: place, Cell: cell, FormerCell: c.cell, TakesPatches: true}
 }
 
 // see keeps what a complete view leaves out as empty, so that its loss is reported.

@@ -15,6 +15,7 @@ import (
 // service is guarded by All.mu. But while it is busy, its Brain belongs to whoever made it so.
 type service struct {
 	*policy.Brain
+	encoder encoder // which goes with the Brain
 	name    string
 	config  *config.Config
 	portion policy.Portion

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
-	"github.com/lanternfeed/ebb/internal/control/market"
+	"github.com/lanternfeed/ebb/internal/control/patch"
 	"github.com/lanternfeed/ebb/internal/control/policy"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -48,8 +48,8 @@ type Change struct {
 	// The terms allow for all that was told before At, and for Settings.
 	At       mono.Time
 	Settings Settings
-	// Encoded is the terms as they are sent, without the UnsentShards that a grant has no room for.
-	Encoded      []byte
+	// Text is the terms as they are sent. They lack the UnsentShards that a grant has no room for.
+	Text         *patch.Text
 	UnsentShards int
 }
 
@@ -107,10 +107,8 @@ func (t *Turn) Run(clock func() mono.Time) (cut bool) {
 	}
 	out, change := s.Advance(t.at), Change{Service: s.name, At: t.at, Settings: t.settings}
 	if out.Terms != s.out.Terms {
-		if change.Terms, change.Cut = out.Terms, out.Cut; t.several {
-			change.Terms = market.Normalized(out.Terms)
-		}
-		change.Encoded, change.UnsentShards = encode(change.Terms)
+		change.Cut = out.Cut
+		s.encoder.encode(out.Terms, t.several, &change)
 	}
 	took := clock().Sub(began)
 

@@ -130,7 +130,9 @@ type PeerHello struct {
 	// The zone that a client states, if any.
 	Zone string `protobuf:"bytes,30,opt,name=zone,proto3" json:"zone,omitempty"`
 	// The service that a client belongs to, or "" for the default one.
-	Service       string `protobuf:"bytes,40,opt,name=service,proto3" json:"service,omitempty"`
+	Service string `protobuf:"bytes,40,opt,name=service,proto3" json:"service,omitempty"`
+	// A client takes a TermsPatch. One of 0.5 does not.
+	TakesPatches  bool `protobuf:"varint,41,opt,name=takes_patches,json=takesPatches,proto3" json:"takes_patches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -228,6 +230,13 @@ func (x *PeerHello) GetService() string {
 	return ""
 }
 
+func (x *PeerHello) GetTakesPatches() bool {
+	if x != nil {
+		return x.TakesPatches
+	}
+	return false
+}
+
 type Renewal struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Request      uint64                 `protobuf:"varint,1,opt,name=request,proto3" json:"request,omitempty"`
@@ -237,6 +246,8 @@ type Renewal struct {
 	// A gate holds a lease, and so is of use to clients.
 	Leased        bool `protobuf:"varint,5,opt,name=leased,proto3" json:"leased,omitempty"`
 	Opportunistic bool `protobuf:"varint,6,opt,name=opportunistic,proto3" json:"opportunistic,omitempty"`
+	// A patch did not fit a client's terms, so it needs them whole.
+	LacksTerms    bool `protobuf:"varint,41,opt,name=lacks_terms,json=lacksTerms,proto3" json:"lacks_terms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -309,6 +320,13 @@ func (x *Renewal) GetLeased() bool {
 func (x *Renewal) GetOpportunistic() bool {
 	if x != nil {
 		return x.Opportunistic
+	}
+	return false
+}
+
+func (x *Renewal) GetLacksTerms() bool {
+	if x != nil {
+		return x.LacksTerms
 	}
 	return false
 }
@@ -388,8 +406,9 @@ type PeerGrant struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Absent while the relay has no lease to give.
 	Offer *LeaseOffer `protobuf:"bytes,1,opt,name=offer,proto3" json:"offer,omitempty"`
-	// An encoded Terms.
-	Terms []byte `protobuf:"bytes,2,opt,name=terms,proto3" json:"terms,omitempty"`
+	// An encoded Terms, or else the changes to those last sent on this connection.
+	Terms      []byte      `protobuf:"bytes,2,opt,name=terms,proto3" json:"terms,omitempty"`
+	TermsPatch *TermsPatch `protobuf:"bytes,41,opt,name=terms_patch,json=termsPatch,proto3" json:"terms_patch,omitempty"`
 	// The key that tokens are signed with.
 	Key       []byte         `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
 	View      *GateView      `protobuf:"bytes,4,opt,name=view,proto3" json:"view,omitempty"`
@@ -454,6 +473,13 @@ func (x *PeerGrant) GetOffer() *LeaseOffer {
 func (x *PeerGrant) GetTerms() []byte {
 	if x != nil {
 		return x.Terms
+	}
+	return nil
+}
+
+func (x *PeerGrant) GetTermsPatch() *TermsPatch {
+	if x != nil {
+		return x.TermsPatch
 	}
 	return nil
 }
@@ -1809,7 +1835,9 @@ type RelayRequest struct {
 	// The number of the Delegation that the relay has from the leader of terms_epoch.
 	Delegation uint64 `protobuf:"varint,41,opt,name=delegation,proto3" json:"delegation,omitempty"`
 	// The relay obeys terms_lives. One of 0.5 does not, so its whole lease ends with the first of its terms.
-	EndsTerms     bool `protobuf:"varint,42,opt,name=ends_terms,json=endsTerms,proto3" json:"ends_terms,omitempty"`
+	EndsTerms bool `protobuf:"varint,42,opt,name=ends_terms,json=endsTerms,proto3" json:"ends_terms,omitempty"`
+	// It takes a TermsPatch, which one of 0.5 does not either.
+	TakesPatches  bool `protobuf:"varint,43,opt,name=takes_patches,json=takesPatches,proto3" json:"takes_patches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1963,6 +1991,13 @@ func (x *RelayRequest) GetEndsTerms() bool {
 	return false
 }
 
+func (x *RelayRequest) GetTakesPatches() bool {
+	if x != nil {
+		return x.TakesPatches
+	}
+	return false
+}
+
 type ServiceRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -2055,7 +2090,11 @@ type RelayGrant struct {
 	// Absent if the relay has it.
 	Delegation *Delegation `protobuf:"bytes,41,opt,name=delegation,proto3" json:"delegation,omitempty"`
 	// One for the default service, and for each in the request that has terms. A leader of 0.5 sends none.
-	TermsLives    []*TermsLife `protobuf:"bytes,42,rep,name=terms_lives,json=termsLives,proto3" json:"terms_lives,omitempty"`
+	TermsLives []*TermsLife `protobuf:"bytes,42,rep,name=terms_lives,json=termsLives,proto3" json:"terms_lives,omitempty"`
+	// In place of terms.
+	TermsPatch *TermsPatch `protobuf:"bytes,43,opt,name=terms_patch,json=termsPatch,proto3" json:"terms_patch,omitempty"`
+	// There was no room for the terms of some services, which have no entry in terms_lives. The relay should ask again at once.
+	MoreTerms     bool `protobuf:"varint,44,opt,name=more_terms,json=moreTerms,proto3" json:"more_terms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2188,6 +2227,143 @@ func (x *RelayGrant) GetTermsLives() []*TermsLife {
 	return nil
 }
 
+func (x *RelayGrant) GetTermsPatch() *TermsPatch {
+	if x != nil {
+		return x.TermsPatch
+	}
+	return nil
+}
+
+func (x *RelayGrant) GetMoreTerms() bool {
+	if x != nil {
+		return x.MoreTerms
+	}
+	return false
+}
+
+// TermsPatch makes an encoded Terms out of an earlier one, field by field.
+type TermsPatch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The checksums of the earlier one and of the result.
+	Base          uint64        `protobuf:"fixed64,1,opt,name=base,proto3" json:"base,omitempty"`
+	Sum           uint64        `protobuf:"fixed64,2,opt,name=sum,proto3" json:"sum,omitempty"`
+	Pieces        []*TermsPiece `protobuf:"bytes,3,rep,name=pieces,proto3" json:"pieces,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TermsPatch) Reset() {
+	*x = TermsPatch{}
+	mi := &file_ebb_v1_control_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TermsPatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TermsPatch) ProtoMessage() {}
+
+func (x *TermsPatch) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_control_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TermsPatch.ProtoReflect.Descriptor instead.
+func (*TermsPatch) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_control_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *TermsPatch) GetBase() uint64 {
+	if x != nil {
+		return x.Base
+	}
+	return 0
+}
+
+func (x *TermsPatch) GetSum() uint64 {
+	if x != nil {
+		return x.Sum
+	}
+	return 0
+}
+
+func (x *TermsPatch) GetPieces() []*TermsPiece {
+	if x != nil {
+		return x.Pieces
+	}
+	return nil
+}
+
+// TermsPiece is some new fields, and then count of the earlier ones.
+type TermsPiece struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Fields        []byte                 `protobuf:"bytes,1,opt,name=fields,proto3" json:"fields,omitempty"`
+	From          uint32                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	Count         uint32                 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TermsPiece) Reset() {
+	*x = TermsPiece{}
+	mi := &file_ebb_v1_control_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TermsPiece) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TermsPiece) ProtoMessage() {}
+
+func (x *TermsPiece) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_control_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TermsPiece.ProtoReflect.Descriptor instead.
+func (*TermsPiece) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_control_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *TermsPiece) GetFields() []byte {
+	if x != nil {
+		return x.Fields
+	}
+	return nil
+}
+
+func (x *TermsPiece) GetFrom() uint32 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *TermsPiece) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
 // TermsLife is how long a service's clients may hold its terms, counted as the offer's life is.
 type TermsLife struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2199,7 +2375,7 @@ type TermsLife struct {
 
 func (x *TermsLife) Reset() {
 	*x = TermsLife{}
-	mi := &file_ebb_v1_control_proto_msgTypes[22]
+	mi := &file_ebb_v1_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2211,7 +2387,7 @@ func (x *TermsLife) String() string {
 func (*TermsLife) ProtoMessage() {}
 
 func (x *TermsLife) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_control_proto_msgTypes[22]
+	mi := &file_ebb_v1_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2224,7 +2400,7 @@ func (x *TermsLife) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TermsLife.ProtoReflect.Descriptor instead.
 func (*TermsLife) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_control_proto_rawDescGZIP(), []int{22}
+	return file_ebb_v1_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TermsLife) GetService() string {
@@ -2248,14 +2424,16 @@ type ServiceTerms struct {
 	// An encoded Terms.
 	Terms []byte `protobuf:"bytes,3,opt,name=terms,proto3" json:"terms,omitempty"`
 	// Counts the cuts in this service's terms.
-	Cuts          uint64 `protobuf:"varint,4,opt,name=cuts,proto3" json:"cuts,omitempty"`
+	Cuts uint64 `protobuf:"varint,4,opt,name=cuts,proto3" json:"cuts,omitempty"`
+	// In place of terms.
+	Patch         *TermsPatch `protobuf:"bytes,5,opt,name=patch,proto3" json:"patch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ServiceTerms) Reset() {
 	*x = ServiceTerms{}
-	mi := &file_ebb_v1_control_proto_msgTypes[23]
+	mi := &file_ebb_v1_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2267,7 +2445,7 @@ func (x *ServiceTerms) String() string {
 func (*ServiceTerms) ProtoMessage() {}
 
 func (x *ServiceTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_control_proto_msgTypes[23]
+	mi := &file_ebb_v1_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2280,7 +2458,7 @@ func (x *ServiceTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceTerms.ProtoReflect.Descriptor instead.
 func (*ServiceTerms) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_control_proto_rawDescGZIP(), []int{23}
+	return file_ebb_v1_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ServiceTerms) GetName() string {
@@ -2311,6 +2489,13 @@ func (x *ServiceTerms) GetCuts() uint64 {
 	return 0
 }
 
+func (x *ServiceTerms) GetPatch() *TermsPatch {
+	if x != nil {
+		return x.Patch
+	}
+	return nil
+}
+
 // Delegation is what a relay needs to renew gates without asking about each one.
 type Delegation struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -2337,7 +2522,7 @@ type Delegation struct {
 
 func (x *Delegation) Reset() {
 	*x = Delegation{}
-	mi := &file_ebb_v1_control_proto_msgTypes[24]
+	mi := &file_ebb_v1_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2349,7 +2534,7 @@ func (x *Delegation) String() string {
 func (*Delegation) ProtoMessage() {}
 
 func (x *Delegation) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_control_proto_msgTypes[24]
+	mi := &file_ebb_v1_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2362,7 +2547,7 @@ func (x *Delegation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delegation.ProtoReflect.Descriptor instead.
 func (*Delegation) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_control_proto_rawDescGZIP(), []int{24}
+	return file_ebb_v1_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Delegation) GetNumber() uint64 {
@@ -2446,7 +2631,7 @@ type ServicePools struct {
 
 func (x *ServicePools) Reset() {
 	*x = ServicePools{}
-	mi := &file_ebb_v1_control_proto_msgTypes[25]
+	mi := &file_ebb_v1_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2458,7 +2643,7 @@ func (x *ServicePools) String() string {
 func (*ServicePools) ProtoMessage() {}
 
 func (x *ServicePools) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_control_proto_msgTypes[25]
+	mi := &file_ebb_v1_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2471,7 +2656,7 @@ func (x *ServicePools) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServicePools.ProtoReflect.Descriptor instead.
 func (*ServicePools) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_control_proto_rawDescGZIP(), []int{25}
+	return file_ebb_v1_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ServicePools) GetName() string {
@@ -2501,7 +2686,7 @@ type PoolAllowance struct {
 
 func (x *PoolAllowance) Reset() {
 	*x = PoolAllowance{}
-	mi := &file_ebb_v1_control_proto_msgTypes[26]
+	mi := &file_ebb_v1_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2513,7 +2698,7 @@ func (x *PoolAllowance) String() string {
 func (*PoolAllowance) ProtoMessage() {}
 
 func (x *PoolAllowance) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_control_proto_msgTypes[26]
+	mi := &file_ebb_v1_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2526,7 +2711,7 @@ func (x *PoolAllowance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolAllowance.ProtoReflect.Descriptor instead.
 func (*PoolAllowance) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_control_proto_rawDescGZIP(), []int{26}
+	return file_ebb_v1_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *PoolAllowance) GetName() string {
@@ -2576,7 +2761,7 @@ type ZoneAllowance struct {
 
 func (x *ZoneAllowance) Reset() {
 	*x = ZoneAllowance{}
-	mi := &file_ebb_v1_control_proto_msgTypes[27]
+	mi := &file_ebb_v1_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2588,7 +2773,7 @@ func (x *ZoneAllowance) String() string {
 func (*ZoneAllowance) ProtoMessage() {}
 
 func (x *ZoneAllowance) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_control_proto_msgTypes[27]
+	mi := &file_ebb_v1_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2601,7 +2786,7 @@ func (x *ZoneAllowance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ZoneAllowance.ProtoReflect.Descriptor instead.
 func (*ZoneAllowance) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_control_proto_rawDescGZIP(), []int{27}
+	return file_ebb_v1_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ZoneAllowance) GetName() string {
@@ -2639,7 +2824,7 @@ type CellPlan struct {
 
 func (x *CellPlan) Reset() {
 	*x = CellPlan{}
-	mi := &file_ebb_v1_control_proto_msgTypes[28]
+	mi := &file_ebb_v1_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2651,7 +2836,7 @@ func (x *CellPlan) String() string {
 func (*CellPlan) ProtoMessage() {}
 
 func (x *CellPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_control_proto_msgTypes[28]
+	mi := &file_ebb_v1_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2664,7 +2849,7 @@ func (x *CellPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellPlan.ProtoReflect.Descriptor instead.
 func (*CellPlan) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_control_proto_rawDescGZIP(), []int{28}
+	return file_ebb_v1_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CellPlan) GetCapacity() []float32 {
@@ -2705,7 +2890,7 @@ type ZoneDemand struct {
 
 func (x *ZoneDemand) Reset() {
 	*x = ZoneDemand{}
-	mi := &file_ebb_v1_control_proto_msgTypes[29]
+	mi := &file_ebb_v1_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2717,7 +2902,7 @@ func (x *ZoneDemand) String() string {
 func (*ZoneDemand) ProtoMessage() {}
 
 func (x *ZoneDemand) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_control_proto_msgTypes[29]
+	mi := &file_ebb_v1_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2730,7 +2915,7 @@ func (x *ZoneDemand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ZoneDemand.ProtoReflect.Descriptor instead.
 func (*ZoneDemand) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_control_proto_rawDescGZIP(), []int{29}
+	return file_ebb_v1_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ZoneDemand) GetZone() string {
@@ -2772,7 +2957,7 @@ var File_ebb_v1_control_proto protoreflect.FileDescriptor
 
 const file_ebb_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"\x14ebb/v1/control.proto\x12\x06ebb.v1\x1a\x13ebb/v1/ledger.proto\x1a\x13ebb/v1/report.proto\x1a\x13ebb/v1/status.proto\"\x8f\x02\n" +
+	"\x14ebb/v1/control.proto\x12\x06ebb.v1\x1a\x13ebb/v1/ledger.proto\x1a\x13ebb/v1/report.proto\x1a\x13ebb/v1/status.proto\"\xb4\x02\n" +
 	"\tPeerHello\x12\x14\n" +
 	"\x05place\x18\x01 \x01(\x06R\x05place\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12&\n" +
@@ -2783,8 +2968,9 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\bprotocol\x18\x06 \x01(\rR\bprotocol\x12\x18\n" +
 	"\acluster\x18\x0f \x01(\tR\acluster\x12\x12\n" +
 	"\x04zone\x18\x1e \x01(\tR\x04zone\x12\x18\n" +
-	"\aservice\x18( \x01(\tR\aserviceB\x0e\n" +
-	"\f_former_cell\"\xfa\x01\n" +
+	"\aservice\x18( \x01(\tR\aservice\x12#\n" +
+	"\rtakes_patches\x18) \x01(\bR\ftakesPatchesB\x0e\n" +
+	"\f_former_cell\"\x9b\x02\n" +
 	"\aRenewal\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\x04R\arequest\x129\n" +
 	"\rclient_report\x18\x02 \x01(\v2\x14.ebb.v1.ClientReportR\fclientReport\x123\n" +
@@ -2792,16 +2978,20 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"gateReport\x12'\n" +
 	"\x05claim\x18\x04 \x01(\v2\x11.ebb.v1.GateClaimR\x05claim\x12\x16\n" +
 	"\x06leased\x18\x05 \x01(\bR\x06leased\x12$\n" +
-	"\ropportunistic\x18\x06 \x01(\bR\ropportunistic\"m\n" +
+	"\ropportunistic\x18\x06 \x01(\bR\ropportunistic\x12\x1f\n" +
+	"\vlacks_terms\x18) \x01(\bR\n" +
+	"lacksTerms\"m\n" +
 	"\n" +
 	"LeaseOffer\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x18\n" +
 	"\arequest\x18\x03 \x01(\x04R\arequest\x12\x17\n" +
-	"\alife_ns\x18\x04 \x01(\x03R\x06lifeNs\"\xed\x02\n" +
+	"\alife_ns\x18\x04 \x01(\x03R\x06lifeNs\"\xa2\x03\n" +
 	"\tPeerGrant\x12(\n" +
 	"\x05offer\x18\x01 \x01(\v2\x12.ebb.v1.LeaseOfferR\x05offer\x12\x14\n" +
-	"\x05terms\x18\x02 \x01(\fR\x05terms\x12\x10\n" +
+	"\x05terms\x18\x02 \x01(\fR\x05terms\x123\n" +
+	"\vterms_patch\x18) \x01(\v2\x12.ebb.v1.TermsPatchR\n" +
+	"termsPatch\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\fR\x03key\x12$\n" +
 	"\x04view\x18\x04 \x01(\v2\x10.ebb.v1.GateViewR\x04view\x123\n" +
 	"\tallowance\x18\x05 \x01(\v2\x15.ebb.v1.GateAllowanceR\tallowance\x12\x17\n" +
@@ -2940,7 +3130,7 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\fchanges_only\x18( \x01(\bR\vchangesOnly\"4\n" +
 	"\bStanding\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04cuts\x18\x02 \x01(\x04R\x04cuts\"\xba\x04\n" +
+	"\x04cuts\x18\x02 \x01(\x04R\x04cuts\"\xdf\x04\n" +
 	"\fRelayRequest\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\x04R\arequest\x12&\n" +
 	"\x06report\x18\x02 \x01(\v2\x0e.ebb.v1.ReportR\x06report\x12)\n" +
@@ -2963,13 +3153,14 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"delegation\x18) \x01(\x04R\n" +
 	"delegation\x12\x1d\n" +
 	"\n" +
-	"ends_terms\x18* \x01(\bR\tendsTerms\"\x90\x01\n" +
+	"ends_terms\x18* \x01(\bR\tendsTerms\x12#\n" +
+	"\rtakes_patches\x18+ \x01(\bR\ftakesPatches\"\x90\x01\n" +
 	"\x0eServiceRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
 	"\x06report\x18\x02 \x01(\v2\x0e.ebb.v1.ReportR\x06report\x12\x1f\n" +
 	"\vterms_epoch\x18\x03 \x01(\x04R\n" +
 	"termsEpoch\x12!\n" +
-	"\fterms_number\x18\x04 \x01(\x04R\vtermsNumber\"\xc7\x04\n" +
+	"\fterms_number\x18\x04 \x01(\x04R\vtermsNumber\"\x9b\x05\n" +
 	"\n" +
 	"RelayGrant\x12(\n" +
 	"\x05offer\x18\x01 \x01(\v2\x12.ebb.v1.LeaseOfferR\x05offer\x12!\n" +
@@ -2991,16 +3182,31 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"delegation\x18) \x01(\v2\x12.ebb.v1.DelegationR\n" +
 	"delegation\x122\n" +
 	"\vterms_lives\x18* \x03(\v2\x11.ebb.v1.TermsLifeR\n" +
-	"termsLivesB\b\n" +
-	"\x06_terms\">\n" +
+	"termsLives\x123\n" +
+	"\vterms_patch\x18+ \x01(\v2\x12.ebb.v1.TermsPatchR\n" +
+	"termsPatch\x12\x1d\n" +
+	"\n" +
+	"more_terms\x18, \x01(\bR\tmoreTermsB\b\n" +
+	"\x06_terms\"^\n" +
+	"\n" +
+	"TermsPatch\x12\x12\n" +
+	"\x04base\x18\x01 \x01(\x06R\x04base\x12\x10\n" +
+	"\x03sum\x18\x02 \x01(\x06R\x03sum\x12*\n" +
+	"\x06pieces\x18\x03 \x03(\v2\x12.ebb.v1.TermsPieceR\x06pieces\"N\n" +
+	"\n" +
+	"TermsPiece\x12\x16\n" +
+	"\x06fields\x18\x01 \x01(\fR\x06fields\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\rR\x04from\x12\x14\n" +
+	"\x05count\x18\x03 \x01(\rR\x05count\">\n" +
 	"\tTermsLife\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x17\n" +
-	"\alife_ns\x18\x02 \x01(\x03R\x06lifeNs\"d\n" +
+	"\alife_ns\x18\x02 \x01(\x03R\x06lifeNs\"\x8e\x01\n" +
 	"\fServiceTerms\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05terms\x18\x03 \x01(\fR\x05terms\x12\x12\n" +
-	"\x04cuts\x18\x04 \x01(\x04R\x04cuts\"\xba\x03\n" +
+	"\x04cuts\x18\x04 \x01(\x04R\x04cuts\x12(\n" +
+	"\x05patch\x18\x05 \x01(\v2\x12.ebb.v1.TermsPatchR\x05patch\"\xba\x03\n" +
 	"\n" +
 	"Delegation\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1b\n" +
@@ -3072,7 +3278,7 @@ func file_ebb_v1_control_proto_rawDescGZIP() []byte {
 }
 
 var file_ebb_v1_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ebb_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_ebb_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_ebb_v1_control_proto_goTypes = []any{
 	(PeerFrame)(0),             // 0: ebb.v1.PeerFrame
 	(*PeerHello)(nil),          // 1: ebb.v1.PeerHello
@@ -3097,81 +3303,87 @@ var file_ebb_v1_control_proto_goTypes = []any{
 	(*RelayRequest)(nil),       // 20: ebb.v1.RelayRequest
 	(*ServiceRequest)(nil),     // 21: ebb.v1.ServiceRequest
 	(*RelayGrant)(nil),         // 22: ebb.v1.RelayGrant
-	(*TermsLife)(nil),          // 23: ebb.v1.TermsLife
-	(*ServiceTerms)(nil),       // 24: ebb.v1.ServiceTerms
-	(*Delegation)(nil),         // 25: ebb.v1.Delegation
-	(*ServicePools)(nil),       // 26: ebb.v1.ServicePools
-	(*PoolAllowance)(nil),      // 27: ebb.v1.PoolAllowance
-	(*ZoneAllowance)(nil),      // 28: ebb.v1.ZoneAllowance
-	(*CellPlan)(nil),           // 29: ebb.v1.CellPlan
-	(*ZoneDemand)(nil),         // 30: ebb.v1.ZoneDemand
-	nil,                        // 31: ebb.v1.GateClaim.HeldEntry
-	nil,                        // 32: ebb.v1.GateClaim.WantsEntry
-	nil,                        // 33: ebb.v1.GateClaim.DrawsEntry
-	nil,                        // 34: ebb.v1.GateClaim.CommonDrawsEntry
-	nil,                        // 35: ebb.v1.GateClaim.DrawnEntry
-	nil,                        // 36: ebb.v1.GateAllowance.SlicesEntry
-	nil,                        // 37: ebb.v1.GateAllowance.BriefEntry
-	nil,                        // 38: ebb.v1.Delegation.CapsEntry
-	(*ClientReport)(nil),       // 39: ebb.v1.ClientReport
-	(*GateReport)(nil),         // 40: ebb.v1.GateReport
-	(*GrantVersion)(nil),       // 41: ebb.v1.GrantVersion
-	(*LedgerEntry)(nil),        // 42: ebb.v1.LedgerEntry
-	(EntryStatus)(0),           // 43: ebb.v1.EntryStatus
-	(*Report)(nil),             // 44: ebb.v1.Report
+	(*TermsPatch)(nil),         // 23: ebb.v1.TermsPatch
+	(*TermsPiece)(nil),         // 24: ebb.v1.TermsPiece
+	(*TermsLife)(nil),          // 25: ebb.v1.TermsLife
+	(*ServiceTerms)(nil),       // 26: ebb.v1.ServiceTerms
+	(*Delegation)(nil),         // 27: ebb.v1.Delegation
+	(*ServicePools)(nil),       // 28: ebb.v1.ServicePools
+	(*PoolAllowance)(nil),      // 29: ebb.v1.PoolAllowance
+	(*ZoneAllowance)(nil),      // 30: ebb.v1.ZoneAllowance
+	(*CellPlan)(nil),           // 31: ebb.v1.CellPlan
+	(*ZoneDemand)(nil),         // 32: ebb.v1.ZoneDemand
+	nil,                        // 33: ebb.v1.GateClaim.HeldEntry
+	nil,                        // 34: ebb.v1.GateClaim.WantsEntry
+	nil,                        // 35: ebb.v1.GateClaim.DrawsEntry
+	nil,                        // 36: ebb.v1.GateClaim.CommonDrawsEntry
+	nil,                        // 37: ebb.v1.GateClaim.DrawnEntry
+	nil,                        // 38: ebb.v1.GateAllowance.SlicesEntry
+	nil,                        // 39: ebb.v1.GateAllowance.BriefEntry
+	nil,                        // 40: ebb.v1.Delegation.CapsEntry
+	(*ClientReport)(nil),       // 41: ebb.v1.ClientReport
+	(*GateReport)(nil),         // 42: ebb.v1.GateReport
+	(*GrantVersion)(nil),       // 43: ebb.v1.GrantVersion
+	(*LedgerEntry)(nil),        // 44: ebb.v1.LedgerEntry
+	(EntryStatus)(0),           // 45: ebb.v1.EntryStatus
+	(*Report)(nil),             // 46: ebb.v1.Report
 }
 var file_ebb_v1_control_proto_depIdxs = []int32{
 	7,  // 0: ebb.v1.PeerHello.gate:type_name -> ebb.v1.GateRecord
-	39, // 1: ebb.v1.Renewal.client_report:type_name -> ebb.v1.ClientReport
-	40, // 2: ebb.v1.Renewal.gate_report:type_name -> ebb.v1.GateReport
+	41, // 1: ebb.v1.Renewal.client_report:type_name -> ebb.v1.ClientReport
+	42, // 2: ebb.v1.Renewal.gate_report:type_name -> ebb.v1.GateReport
 	5,  // 3: ebb.v1.Renewal.claim:type_name -> ebb.v1.GateClaim
 	3,  // 4: ebb.v1.PeerGrant.offer:type_name -> ebb.v1.LeaseOffer
-	9,  // 5: ebb.v1.PeerGrant.view:type_name -> ebb.v1.GateView
-	6,  // 6: ebb.v1.PeerGrant.allowance:type_name -> ebb.v1.GateAllowance
-	31, // 7: ebb.v1.GateClaim.held:type_name -> ebb.v1.GateClaim.HeldEntry
-	32, // 8: ebb.v1.GateClaim.wants:type_name -> ebb.v1.GateClaim.WantsEntry
-	33, // 9: ebb.v1.GateClaim.draws:type_name -> ebb.v1.GateClaim.DrawsEntry
-	34, // 10: ebb.v1.GateClaim.common_draws:type_name -> ebb.v1.GateClaim.CommonDrawsEntry
-	35, // 11: ebb.v1.GateClaim.drawn:type_name -> ebb.v1.GateClaim.DrawnEntry
-	36, // 12: ebb.v1.GateAllowance.slices:type_name -> ebb.v1.GateAllowance.SlicesEntry
-	41, // 13: ebb.v1.GateAllowance.horizon:type_name -> ebb.v1.GrantVersion
-	37, // 14: ebb.v1.GateAllowance.brief:type_name -> ebb.v1.GateAllowance.BriefEntry
-	7,  // 15: ebb.v1.GateNews.gates:type_name -> ebb.v1.GateRecord
-	10, // 16: ebb.v1.GateView.groups:type_name -> ebb.v1.GateGroup
-	12, // 17: ebb.v1.GateView.pools:type_name -> ebb.v1.PoolCores
-	11, // 18: ebb.v1.GateGroup.gates:type_name -> ebb.v1.GateAddress
-	42, // 19: ebb.v1.RecordBatch.entries:type_name -> ebb.v1.LedgerEntry
-	43, // 20: ebb.v1.RecordResults.statuses:type_name -> ebb.v1.EntryStatus
-	20, // 21: ebb.v1.FromRelay.request:type_name -> ebb.v1.RelayRequest
-	19, // 22: ebb.v1.FromController.standing:type_name -> ebb.v1.Standing
-	22, // 23: ebb.v1.FromController.grant:type_name -> ebb.v1.RelayGrant
-	44, // 24: ebb.v1.RelayRequest.report:type_name -> ebb.v1.Report
-	5,  // 25: ebb.v1.RelayRequest.claims:type_name -> ebb.v1.GateClaim
-	5,  // 26: ebb.v1.RelayRequest.own_claim:type_name -> ebb.v1.GateClaim
-	30, // 27: ebb.v1.RelayRequest.zones:type_name -> ebb.v1.ZoneDemand
-	21, // 28: ebb.v1.RelayRequest.services:type_name -> ebb.v1.ServiceRequest
-	44, // 29: ebb.v1.ServiceRequest.report:type_name -> ebb.v1.Report
-	3,  // 30: ebb.v1.RelayGrant.offer:type_name -> ebb.v1.LeaseOffer
-	6,  // 31: ebb.v1.RelayGrant.allowances:type_name -> ebb.v1.GateAllowance
-	29, // 32: ebb.v1.RelayGrant.cell_plan:type_name -> ebb.v1.CellPlan
-	6,  // 33: ebb.v1.RelayGrant.own_allowance:type_name -> ebb.v1.GateAllowance
-	29, // 34: ebb.v1.RelayGrant.zone_plans:type_name -> ebb.v1.CellPlan
-	24, // 35: ebb.v1.RelayGrant.services:type_name -> ebb.v1.ServiceTerms
-	25, // 36: ebb.v1.RelayGrant.delegation:type_name -> ebb.v1.Delegation
-	23, // 37: ebb.v1.RelayGrant.terms_lives:type_name -> ebb.v1.TermsLife
-	27, // 38: ebb.v1.Delegation.pools:type_name -> ebb.v1.PoolAllowance
-	28, // 39: ebb.v1.Delegation.zones:type_name -> ebb.v1.ZoneAllowance
-	26, // 40: ebb.v1.Delegation.services:type_name -> ebb.v1.ServicePools
-	38, // 41: ebb.v1.Delegation.caps:type_name -> ebb.v1.Delegation.CapsEntry
-	17, // 42: ebb.v1.Control.Attach:input_type -> ebb.v1.FromRelay
-	15, // 43: ebb.v1.Control.SigningKey:input_type -> ebb.v1.SigningKeyRequest
-	18, // 44: ebb.v1.Control.Attach:output_type -> ebb.v1.FromController
-	16, // 45: ebb.v1.Control.SigningKey:output_type -> ebb.v1.SigningKeyResponse
-	44, // [44:46] is the sub-list for method output_type
-	42, // [42:44] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	23, // 5: ebb.v1.PeerGrant.terms_patch:type_name -> ebb.v1.TermsPatch
+	9,  // 6: ebb.v1.PeerGrant.view:type_name -> ebb.v1.GateView
+	6,  // 7: ebb.v1.PeerGrant.allowance:type_name -> ebb.v1.GateAllowance
+	33, // 8: ebb.v1.GateClaim.held:type_name -> ebb.v1.GateClaim.HeldEntry
+	34, // 9: ebb.v1.GateClaim.wants:type_name -> ebb.v1.GateClaim.WantsEntry
+	35, // 10: ebb.v1.GateClaim.draws:type_name -> ebb.v1.GateClaim.DrawsEntry
+	36, // 11: ebb.v1.GateClaim.common_draws:type_name -> ebb.v1.GateClaim.CommonDrawsEntry
+	37, // 12: ebb.v1.GateClaim.drawn:type_name -> ebb.v1.GateClaim.DrawnEntry
+	38, // 13: ebb.v1.GateAllowance.slices:type_name -> ebb.v1.GateAllowance.SlicesEntry
+	43, // 14: ebb.v1.GateAllowance.horizon:type_name -> ebb.v1.GrantVersion
+	39, // 15: ebb.v1.GateAllowance.brief:type_name -> ebb.v1.GateAllowance.BriefEntry
+	7,  // 16: ebb.v1.GateNews.gates:type_name -> ebb.v1.GateRecord
+	10, // 17: ebb.v1.GateView.groups:type_name -> ebb.v1.GateGroup
+	12, // 18: ebb.v1.GateView.pools:type_name -> ebb.v1.PoolCores
+	11, // 19: ebb.v1.GateGroup.gates:type_name -> ebb.v1.GateAddress
+	44, // 20: ebb.v1.RecordBatch.entries:type_name -> ebb.v1.LedgerEntry
+	45, // 21: ebb.v1.RecordResults.statuses:type_name -> ebb.v1.EntryStatus
+	20, // 22: ebb.v1.FromRelay.request:type_name -> ebb.v1.RelayRequest
+	19, // 23: ebb.v1.FromController.standing:type_name -> ebb.v1.Standing
+	22, // 24: ebb.v1.FromController.grant:type_name -> ebb.v1.RelayGrant
+	46, // 25: ebb.v1.RelayRequest.report:type_name -> ebb.v1.Report
+	5,  // 26: ebb.v1.RelayRequest.claims:type_name -> ebb.v1.GateClaim
+	5,  // 27: ebb.v1.RelayRequest.own_claim:type_name -> ebb.v1.GateClaim
+	32, // 28: ebb.v1.RelayRequest.zones:type_name -> ebb.v1.ZoneDemand
+	21, // 29: ebb.v1.RelayRequest.services:type_name -> ebb.v1.ServiceRequest
+	46, // 30: ebb.v1.ServiceRequest.report:type_name -> ebb.v1.Report
+	3,  // 31: ebb.v1.RelayGrant.offer:type_name -> ebb.v1.LeaseOffer
+	6,  // 32: ebb.v1.RelayGrant.allowances:type_name -> ebb.v1.GateAllowance
+	31, // 33: ebb.v1.RelayGrant.cell_plan:type_name -> ebb.v1.CellPlan
+	6,  // 34: ebb.v1.RelayGrant.own_allowance:type_name -> ebb.v1.GateAllowance
+	31, // 35: ebb.v1.RelayGrant.zone_plans:type_name -> ebb.v1.CellPlan
+	26, // 36: ebb.v1.RelayGrant.services:type_name -> ebb.v1.ServiceTerms
+	27, // 37: ebb.v1.RelayGrant.delegation:type_name -> ebb.v1.Delegation
+	25, // 38: ebb.v1.RelayGrant.terms_lives:type_name -> ebb.v1.TermsLife
+	23, // 39: ebb.v1.RelayGrant.terms_patch:type_name -> ebb.v1.TermsPatch
+	24, // 40: ebb.v1.TermsPatch.pieces:type_name -> ebb.v1.TermsPiece
+	23, // 41: ebb.v1.ServiceTerms.patch:type_name -> ebb.v1.TermsPatch
+	29, // 42: ebb.v1.Delegation.pools:type_name -> ebb.v1.PoolAllowance
+	30, // 43: ebb.v1.Delegation.zones:type_name -> ebb.v1.ZoneAllowance
+	28, // 44: ebb.v1.Delegation.services:type_name -> ebb.v1.ServicePools
+	40, // 45: ebb.v1.Delegation.caps:type_name -> ebb.v1.Delegation.CapsEntry
+	17, // 46: ebb.v1.Control.Attach:input_type -> ebb.v1.FromRelay
+	15, // 47: ebb.v1.Control.SigningKey:input_type -> ebb.v1.SigningKeyRequest
+	18, // 48: ebb.v1.Control.Attach:output_type -> ebb.v1.FromController
+	16, // 49: ebb.v1.Control.SigningKey:output_type -> ebb.v1.SigningKeyResponse
+	48, // [48:50] is the sub-list for method output_type
+	46, // [46:48] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_control_proto_init() }
@@ -3190,7 +3402,7 @@ func file_ebb_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ebb_v1_control_proto_rawDesc), len(file_ebb_v1_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   38,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -14,16 +14,6 @@ import (
 // The limits on a configuration keep all but the shards under it.
 const MaxTerms = peerwire.MaxFrame - directory.ViewBytes - 32<<10
 
-// Fit leaves out the shards that a grant has no room for.
-func Fit(t *pb.Terms) (fitted *pb.Terms, leftOut int) { return Shrink(t, proto.Size(t)-MaxTerms) }
-
-func encode(t *pb.Terms) (encoded []byte, leftOut int) {
-	fitted, leftOut := Fit(t)
-	// Names have passed protobuf's or the configuration's check for UTF-8, so this cannot fail.
-	encoded, _ = proto.Marshal(fitted)
-	return encoded, leftOut
-}
-
 // Shrink frees over bytes if it can. First go the zones' own prices, which leaves their means, and then features.
 // Last go shards, from the pools that have the most. That closes those shards.
 func Shrink(t *pb.Terms, over int) (fitted *pb.Terms, leftOut int) {
