@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
@@ -101,7 +102,7 @@ func (s *standIn) attach(ctx context.Context, to *stream, addr string) {
 		return
 	}
 	defer conn.Close()
-	stream, err := ebbv1.NewControlClient(conn).Attach(ctx)
+	stream, err := ebbv1.NewControlClient(conn).Attach(ctx, grpc.MaxCallRecvMsgSize(fanout.MaxMessage))
 	if err != nil {
 		return
 	}

@@ -98,10 +98,11 @@ func (o *Options) Validate() error {
 		return fmt.Errorf("served: must be from 0 to %d, and needs stand-ins", MaxServed)
 	case o.Strict && !o.StandIns:
 		return errors.New("strict: needs stand-ins")
-	case len(configuration(*o)) > config.MaxBytes:
-		return fmt.Errorf("plans: so many for each service make a configuration of over %d bytes", config.MaxBytes)
 	case o.Steady < time.Second:
 		return errors.New("steady: must be at least 1s")
+	}
+	if _, err := config.Parse([]byte(configuration(*o))); err != nil {
+		return fmt.Errorf("plans: so many for each service do not fit a configuration: %w", err)
 	}
 	return nil
 }

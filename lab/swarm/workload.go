@@ -78,7 +78,7 @@ func configuration(o Options) string {
 			uses := [kinds]string{
 				"{ranker: " + ms(13) + "}",
 				"{" + s.serving + ": " + ms(12) + ",features: 5ms},draws: {candidates: 1," + s.serving + ": 1}",
-				"{" + s.serving + ": 6ms,features: 5ms,ranker: " + ms(30) + "},draws: {candidates: 1}",
+				"{features: 5ms,ranker: " + ms(30) + "},draws: {candidates: 1}",
 			}[i%kinds]
 			if s.name != "" {
 				uses += ",service: " + s.name

@@ -11,13 +11,23 @@ import (
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
+// mostSavedValues, each of one plan in one segment, take about half of a save.
+const mostSavedValues = 16384
+
 // save joins the services' latest states, each with its plans' belongings as they are now. So a plan that has just moved is in exactly one.
 // The withdrawals are kept together, where they outlast a state that there is no room for.
 func (a *All) save() *pb.PolicyState {
 	var named []*pb.SavedService
 	var withdrawn []*pb.SavedWithdrawal
+	values := 0
+	for _, s := range a.list {
+		values += len(s.saved.GetTerms().GetSegments()) * len(s.config.Plans)
+	}
 	for _, s := range a.list[1:] {
 		state := policy.WithBelongings(s.saved, s.held())
+		if values > mostSavedValues {
+			state.Terms.Segments = s.withoutOrdinary(state.Terms.Segments)
+		}
 		withdrawn, state.Withdrawals = append(withdrawn, state.Withdrawals...), nil
 		named = append(named, &pb.SavedService{Name: s.name, State: state})
 	}
@@ -25,6 +35,12 @@ func (a *All) save() *pb.PolicyState {
 	// Those of plans that are gone come last, and are dropped first.
 	all.Services, all.Withdrawals, all.ListsWithdrawals = named, append(withdrawn, all.Withdrawals...), true
 	return all
+}
+
+// withoutOrdinary keeps the segment "" and those with a max_coverage. For its first seconds a successor then decides the
+// others as "", and has their values again from the ledger. Withdrawals are listed apart, and bind "" meanwhile.
+func (s *service) withoutOrdinary(segments []*pb.SegmentTerms) []*pb.SegmentTerms {
+	return slices.DeleteFunc(slices.Clone(segments), func(t *pb.SegmentTerms) bool { return t.Name != "" && s.config.MaxCoverage(t.Name) == 1 })
 }
 
 // held returns the service's belongings. If it is busy, they are no older than its last save or lasting cut.

@@ -32,7 +32,7 @@ func (c *checker) config(f *file) *Config {
 		}
 		cfg.Segments = append(cfg.Segments, s)
 	}
-	for _, name := range names(c, path{"plans"}, f.Plans, MaxListed) {
+	for _, name := range names(c, path{"plans"}, f.Plans, MaxAllStages) {
 		cfg.Plans = append(cfg.Plans, c.plan(path{"plans", name}, name, f))
 	}
 	if at := (path{"network", "cross_zone_cost_per_gb"}); c.given(at, f.Network.CrossZoneCost) {

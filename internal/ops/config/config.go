@@ -14,10 +14,12 @@ import (
 const (
 	MaxBytes    = 256 << 10
 	MaxServices = 256
-	// MaxListed is the most plans or pools of all services together. They may have as many caps as there can be services.
-	MaxListed   = 512
-	MaxSegments = 128
-	MaxStages   = 8
+	// MaxListed is the most pools of all services together. They may have as many caps as there can be services.
+	MaxListed = 512
+	// MaxAllStages is the most stages of all services together, and so the most plans.
+	MaxAllStages = 4096
+	MaxSegments  = 128
+	MaxStages    = 8
 )
 
 // Config is a checked configuration. Its lists are sorted by name. The zero

@@ -46,6 +46,24 @@ func TestListsAreTakenUpToTheirLimits(t *testing.T) {
 	}
 }
 
+func TestEveryServiceMayHaveAllItsPlansUpToALimitOnStages(t *testing.T) {
+	parse := func(last string) error {
+		var all strings.Builder
+		all.WriteString("pools: {p: {kind: reserved}, q: {kind: reserved}}\nplans:\n")
+		for i := 1; i < MaxAllStages; i++ {
+			fmt.Fprintf(&all, "  n%d: {service: v%d, uses: {p: 1ms}}\n", i, i/16)
+		}
+		_, err := Parse([]byte(all.String() + "  n0: {service: v0, uses: " + last + "}\n"))
+		return err
+	}
+	if err := parse("{p: 1ms}"); err != nil {
+		t.Error(err)
+	}
+	if err := parse("{p: 1ms, q: 1ms}"); err == nil || !strings.Contains(err.Error(), "4097 stages in all, and the limit is 4096") {
+		t.Errorf("with one more: %v", err)
+	}
+}
+
 func TestStagesWhoseNamesFitNoReportAreRefusedButStillLoad(t *testing.T) {
 	text := func(nameBytes int) []byte {
 		name := fmt.Sprintf("%%0%dd", nameBytes-1)

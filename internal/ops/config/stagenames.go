@@ -9,8 +9,9 @@ func (c *checker) stageNames(cfg *Config) {
 	for _, p := range cfg.Pools {
 		gated[p.Name] = p.Gated()
 	}
-	stages, bytes := 0, 0
+	all, stages, bytes := 0, 0, 0
 	for _, p := range cfg.Plans {
+		all += len(p.Stages)
 		for _, s := range p.Stages {
 			for _, pool := range []string{s.Pool, s.Or} {
 				if gated[pool] {
@@ -19,7 +20,9 @@ func (c *checker) stageNames(cfg *Config) {
 			}
 		}
 	}
-	if bytes > maxStageNames {
+	if all > MaxAllStages {
+		c.fail(path{"plans"}, "they have %d stages in all, and the limit is %d", all, MaxAllStages)
+	} else if bytes > maxStageNames {
 		c.fail(path{"plans"}, "the names of %d stages, each with its plan's, take %d bytes, and gates' reports have room for %d: use shorter names or fewer stages",
 			stages, bytes, maxStageNames)
 	}
