@@ -14,6 +14,7 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/client/choose"
+	"github.com/lanternfeed/ebb/internal/control/lease"
 	"github.com/lanternfeed/ebb/internal/control/meter"
 	"github.com/lanternfeed/ebb/internal/control/patch"
 	"github.com/lanternfeed/ebb/internal/control/renew"
@@ -50,13 +51,10 @@ type crowdService struct {
 	// attempted is when one of its requests last attempted a plan.
 	attempted atomic.Int64
 
-	mu     sync.Mutex
-	recent []compiled // the latest last
-}
-
-type compiled struct {
-	text  *patch.Text
-	terms *choose.Compiled
+	// chooser has the latest terms that any stand-in has had.
+	chooser *choose.Chooser
+	mu      sync.Mutex
+	recent  []*patch.Text // the latest last
 }
 
 type draw struct {
@@ -70,7 +68,7 @@ func newCrowd(o Options, controllers []string) *crowd {
 	c := &crowd{controllers: controllers, draw: 2 * capFor(o.Gates) / float64(relays*plansPerSecond), rate: cmp.Or(o.Rate, 1)}
 	c.services = make([]crowdService, len(all))
 	for i := range all {
-		c.services[i].service = all[i]
+		c.services[i].service, c.services[i].chooser = all[i], choose.NewChooser(uint64(i))
 	}
 	for i := range relays {
 		c.groups = append(c.groups, &standInPeers{crowd: c, rnd: rand.New(rand.NewPCG(uint64(i), 1))})
@@ -94,7 +92,7 @@ func newCrowd(o Options, controllers []string) *crowd {
 		group, s := rnd.IntN(relays), pickUnevenly(rnd, len(all))
 		t := traffics[[2]int{group, s}]
 		if t == nil {
-			t = &traffic{crowdService: &c.services[s], chooser: choose.NewChooser(rnd.Uint64()), meter: meter.NewClient(rnd.Uint64())}
+			t = &traffic{crowdService: &c.services[s], meter: meter.NewClient(rnd.Uint64())}
 			traffics[[2]int{group, s}] = t
 		}
 		add(group, &standInPeer{hello: &ebbv1.PeerHello{Protocol: peerwire.Protocol, Place: rnd.Uint64(), Service: all[s].name, TakesPatches: true}, traffic: t})
@@ -121,8 +119,8 @@ func (c *crowd) stop() {
 	c.running.Wait()
 }
 
-// compile shares the work of reading terms among the stand-ins. It returns nil for a patch to terms that it has forgotten.
-func (s *crowdService) compile(g *ebbv1.PeerGrant) *choose.Compiled {
+// take reads the terms in a grant, unless some stand-in has already.
+func (s *crowdService) take(now mono.Time, g *ebbv1.PeerGrant) {
 	const kept = 8
 	var text *patch.Text
 	sum := g.GetTermsPatch().GetSum()
@@ -132,20 +130,18 @@ func (s *crowdService) compile(g *ebbv1.PeerGrant) *choose.Compiled {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, c := range slices.Backward(s.recent) {
-		if c.text.Sum() == sum {
-			return c.terms
-		} else if text == nil {
-			text, _ = patch.Apply(g.GetTermsPatch(), c.text)
-		}
+	if slices.ContainsFunc(s.recent, func(t *patch.Text) bool { return t.Sum() == sum }) {
+		return
 	}
 	if text == nil {
-		return nil
+		if text, _ = patch.Apply(g.GetTermsPatch(), s.recent...); text == nil {
+			return // It is for terms that have been forgotten, and the next will do.
+		}
 	}
 	var terms ebbv1.Terms
 	_ = proto.Unmarshal(text.Bytes(), &terms) // Empty terms would show as no attempts.
-	s.recent = append(s.recent[max(len(s.recent)+1-kept, 0):], compiled{text, choose.Compile(&terms)})
-	return s.recent[len(s.recent)-1].terms
+	s.recent = append(s.recent[max(len(s.recent)+1-kept, 0):], text)
+	s.chooser.Renew(now, choose.Compile(&terms), now.Add(lease.Max))
 }
 
 func (c *crowd) renewed(took time.Duration) {

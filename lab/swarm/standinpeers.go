@@ -1,7 +1,6 @@
 package swarm
 
 import (
-	"cmp"
 	"math"
 	"math/rand/v2"
 	"sync/atomic"
@@ -46,9 +45,7 @@ type standInPeer struct {
 // traffic is the requests of one service's clients at one stand-in. Whichever of them renews next reports it all.
 type traffic struct {
 	*crowdService
-	chooser *choose.Chooser
-	meter   *meter.Client
-	terms   *choose.Compiled
+	meter *meter.Client
 	// Their last terms were these, whole or as a patch.
 	whole    *byte
 	patch    *ebbv1.TermsPatch
@@ -151,14 +148,12 @@ func (ps *standInPeers) tell(now mono.Time, core *fanout.Relay, p *standInPeer) 
 	if p.relaxed = g.GetRelax(); p.client.Accept(now, lease.OfferFrom(g.GetOffer())) {
 		p.note(now, p.client.Expires(), false)
 	}
-	t := p.traffic
-	if whole := g.GetTerms(); len(whole) > 0 && &whole[0] != t.whole {
-		t.whole, t.terms = &whole[0], t.compile(g)
+	if t, whole := p.traffic, g.GetTerms(); len(whole) > 0 && &whole[0] != t.whole {
+		t.whole = &whole[0]
+		t.take(now, g)
 	} else if g.GetTermsPatch() != nil && g.GetTermsPatch() != t.patch {
-		t.patch, t.terms = g.GetTermsPatch(), cmp.Or(t.compile(g), t.terms)
-	}
-	if g.GetOffer() != nil && t.terms != nil {
-		t.chooser.Renew(now, t.terms, p.client.Expires())
+		t.patch = g.GetTermsPatch()
+		t.take(now, g)
 	}
 }
 

@@ -16,6 +16,9 @@ type Table struct {
 	bars    []float64
 	tiers   []uint8
 	charges [MaxPlans][Tiers]float64
+	// The charges are for these prices.
+	prices Prices
+	shards ShardPrices
 	// races has one for each mode, in order, and then one for the plans that a failed booking turns to.
 	races   []race
 	choices []Choice
@@ -26,6 +29,10 @@ type Table struct {
 
 // Tiers is how many sets of charges the bids of a Table may be under.
 const Tiers = 32
+
+// ShardPrices has what each tier pays for a sharded pool in place of its Prices.Pools, and is nil for any other pool.
+// An array must not change once a Table has had it.
+type ShardPrices [MaxPools]*[Tiers]float64
 
 // Choice is what one bid comes to. Each is a plan's place in the terms, or -1.
 type Choice struct {
@@ -96,26 +103,20 @@ func (t *Table) SetBar(i int, bar float64) {
 // Choices returns each bid's, as of the last Price. The caller must not change them.
 func (t *Table) Choices() []Choice { return t.choices }
 
-// Price sets the charges, of each tier or else one for all, and tells of each bid that now chooses otherwise.
-// It returns how many net values it has worked out.
-func (t *Table) Price(charges []Charges, changed func(i int, was, is Choice)) (work int) {
+// Price sets the prices, and tells of each bid that now chooses otherwise. It returns how many net values it has worked out.
+func (t *Table) Price(prices *Prices, shards *ShardPrices, changed func(i int, was, is Choice)) (work int) {
 	for p := range t.c.plans {
-		column, moved := &t.charges[p], false
-		for tier, c := range charges {
-			moved, column[tier] = moved || column[tier] != c[p], c[p]
+		if t.priced && !t.concerns(p, prices, shards) || !t.charge(p, prices, shards) {
+			continue
 		}
-		if len(charges) == 1 && (moved || slices.ContainsFunc(column[:], func(c float64) bool { return c != column[0] })) {
-			for tier := range column {
-				column[tier], moved = column[0], true
-			}
-		}
-		for k := 0; k < len(t.races) && moved && t.priced; k++ {
+		for k := 0; k < len(t.races) && t.priced; k++ {
 			if t.races[k].plans&(1<<p) != 0 {
 				t.scan(t.races[k].standings, p)
 				work += t.bids
 			}
 		}
 	}
+	t.prices, t.shards = *prices, *shards
 	for i := 0; i < t.bids && !t.priced; i++ {
 		t.doubtful = append(t.doubtful, int32(i))
 	}
@@ -128,6 +129,59 @@ func (t *Table) Price(charges []Charges, changed func(i int, was, is Choice)) (w
 	work += len(t.doubtful) * len(t.c.plans)
 	t.doubtful, t.priced = t.doubtful[:0], true
 	return work
+}
+
+// concerns reports whether any price that a plan pays is new.
+func (t *Table) concerns(p int, prices *Prices, shards *ShardPrices) bool {
+	isNew := func(pool int) bool {
+		return prices.Pools[pool] != t.prices.Pools[pool] || prices.Means[pool] != t.prices.Means[pool] || shards[pool] != t.shards[pool]
+	}
+	for _, u := range t.c.plans[p].uses {
+		if isNew(u.Pool) || u.Or != u.Pool && isNew(u.Or) {
+			return true
+		}
+	}
+	for _, d := range t.c.plans[p].draws {
+		if prices.Caps[d.Cap] != t.prices.Caps[d.Cap] {
+			return true
+		}
+	}
+	return prices.Tolls[p] != t.prices.Tolls[p]
+}
+
+// charge works out one plan's charges as Charge does, in all tiers at once, and reports whether they have moved.
+func (t *Table) charge(p int, prices *Prices, shards *ShardPrices) (moved bool) {
+	var sums [Tiers]float64
+	add := func(amount float64) {
+		for tier := range sums {
+			sums[tier] += amount
+		}
+	}
+	add(prices.Tolls[p])
+	for _, u := range t.c.plans[p].uses {
+		switch own, other := shards[u.Pool], shards[u.Or]; {
+		case u.AnyShard:
+			add(u.CostMs * prices.Means[u.Pool])
+		case own == nil && other == nil:
+			add(u.CostMs * min(prices.Pools[u.Pool], prices.Pools[u.Or]))
+		default:
+			first, second := prices.Pools[u.Pool], prices.Pools[u.Or]
+			for tier := range sums {
+				if own != nil {
+					first = own[tier]
+				}
+				if other != nil {
+					second = other[tier]
+				}
+				sums[tier] += u.CostMs * min(first, second)
+			}
+		}
+	}
+	for _, d := range t.c.plans[p].draws {
+		add(d.PerSize * prices.Caps[d.Cap])
+	}
+	moved, t.charges[p] = sums != t.charges[p], sums
+	return moved
 }
 
 // scan notes one plan's new net values, and the bids whose winner they put in doubt.

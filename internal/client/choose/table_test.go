@@ -14,13 +14,18 @@ import (
 func randomTerms(rnd *rand.Rand) *pb.Terms {
 	t := &pb.Terms{
 		Pools:     []*pb.PoolTerms{{Name: "spot"}, {Name: "shards", Sharded: true, Reserved: true}},
+		Caps:      []*pb.CapTerms{{Name: "rows"}},
 		Endpoints: []*pb.EndpointTerms{{CutoffUs: 50_000}}, Segments: []*pb.SegmentTerms{{}},
 	}
 	for i := range 1 + rnd.IntN(MaxPlans) {
 		t.Plans = append(t.Plans, &pb.PlanTerms{
 			Name: fmt.Sprint("p", i), Mode: pb.PlanMode_PLAN_MODE_LIVE - pb.PlanMode(max(rnd.IntN(8)-4, 0)), Users: 0.8,
-			Stages: []*pb.StageTerms{{Name: "s", Pool: t.Pools[rnd.IntN(2)].Name, CostMs: 5}},
-			Finish: slices.Repeat([]float32{0.9}, Classes), Served: slices.Repeat([]float32{rnd.Float32()}, Classes),
+			Stages: []*pb.StageTerms{{
+				Name: "s", Pool: t.Pools[rnd.IntN(2)].Name, Or: []string{"", "spot", "shards"}[rnd.IntN(3)], CostMs: 5,
+				Draws: []*pb.DrawTerms{{Cap: "rows", PerSize: 2}}[:rnd.IntN(2)],
+			}},
+			Forwarded: []*pb.ForwardedCost{{Pool: "shards", CostMs: 1}}[:rnd.IntN(2)],
+			Finish:    slices.Repeat([]float32{0.9}, Classes), Served: slices.Repeat([]float32{rnd.Float32()}, Classes),
 		})
 		t.Segments[0].Plans = append(t.Segments[0].Plans, &pb.ValueTerms{Unhinted: 1 + rnd.Float64(), Ceiling: 1, Dither: 0.5})
 	}
@@ -38,26 +43,36 @@ func TestATableChoosesAsClientsDoHoweverPricesMove(t *testing.T) {
 			c.Weigh(&Input{Size: 0.5 + rnd.Float64()}, uint16(rnd.Uint32()), rnd.Uint64(), &bids[i])
 		}
 		table.Reset(c, len(bids), func(i int) *Bid { return &bids[i] }, 1)
-		charges, chosen := make([]Charges, Tiers), 0
+		var prices Prices
+		var shards ShardPrices
+		anyPrice, chosen := func() float64 { return []float64{0, math.Inf(1), rnd.Float64() / 10, rnd.Float64() / 3}[rnd.IntN(4)] }, 0
 		for range 100 {
 			for range rnd.IntN(4) {
-				p, price := rnd.IntN(len(c.plans)), []float64{0, math.Inf(1), rnd.Float64(), 3 * rnd.Float64()}[rnd.IntN(4)]
-				for tier := rnd.IntN(2) * rnd.IntN(Tiers); tier < Tiers; tier++ {
-					charges[tier][p] = price
+				*[]*float64{&prices.Pools[rnd.IntN(2)], &prices.Means[1], &prices.Caps[0], &prices.Tolls[rnd.IntN(len(c.plans))]}[rnd.IntN(4)] = anyPrice()
+			}
+			if change := rnd.IntN(6); change == 0 {
+				shards[1] = nil
+			} else if change == 1 {
+				shards[1] = new([Tiers]float64)
+				for tier := range shards[1] {
+					shards[1][tier] = anyPrice()
 				}
 			}
 			barred := rnd.IntN(len(bids))
 			bars[barred] = rnd.Float64()
 			table.SetBar(barred, bars[barred])
-			used := charges[:[]int{1, Tiers}[rnd.IntN(2)]]
-			table.Price(used, func(i int, was, is Choice) {
+			table.Price(&prices, &shards, func(i int, was, is Choice) {
 				if was != told[i] {
 					t.Fatalf("seed %d: bid %d is said to have chosen %v, and not %v", seed, i, was, told[i])
 				}
 				told[i] = is
 			})
 			for i := range bids {
-				b, at := &bids[i], &used[i%len(used)]
+				b, own, at := &bids[i], prices, new(Charges)
+				if shards[1] != nil {
+					own.Pools[1] = shards[1][i%Tiers]
+				}
+				c.Charge(&own, at)
 				want := Choice{Best: int8(c.Best(b, at, bars[i])), Dark: int8(c.Dark(b, at, bars[i])), Second: -1}
 				if want.Best >= 0 {
 					second, booked := c.Booked(int(want.Best), b, at, bars[i])

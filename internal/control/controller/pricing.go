@@ -23,8 +23,8 @@ const (
 	settlePauses = 150
 )
 
-// pricer runs the services' turns. Only so many run at once as there are cores, since Go would otherwise
-// queue every renewal and Raft message behind all of them.
+// pricer runs the services' turns, on all cores but one. With all of them busy, Go would make each step of a renewal
+// or a Raft message wait for the end of a time slice, and relays would queue behind one another.
 type pricer struct {
 	*leader.Leader
 	working atomic.Int32
@@ -41,7 +41,7 @@ func (c *Controller) price(ctx context.Context, t *term) {
 	for ctx.Err() == nil {
 		t.Plan(mono.Now())
 		c.decide(func(mono.Time, *term) {}) // It announces any cut.
-		for int(p.working.Load()) < runtime.GOMAXPROCS(0) {
+		for int(p.working.Load()) < max(runtime.GOMAXPROCS(0)-1, 1) {
 			turn := t.NextTurn()
 			if turn == nil {
 				break

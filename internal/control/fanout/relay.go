@@ -71,6 +71,7 @@ type Relay struct {
 	informed bool   // a controller's directory has arrived
 	// services always has the default one, whose merger also takes the gates' reports.
 	services    map[string]*service
+	reportRate  uint32 // bytes a second for each of them, or 0
 	zoneChanges uint64 // counts those of the operators' stops and limits
 	key         []byte
 	keys        uint64 // counts the keys
@@ -180,7 +181,7 @@ func (r *Relay) Request(now mono.Time) *ebbv1.RelayRequest {
 	r.sent, r.hurry = now, false
 	r.asked = r.lease.Ask(now)
 	r.awaited = r.asked
-	report := r.merger.DrainToSend()
+	report := r.commonReport(now)
 	req := &ebbv1.RelayRequest{
 		Request: r.awaited, Report: report, Clients: uint32(len(r.clients)),
 		Services: r.describeServices(now, reportsBytes-proto.Size(report)), TermsEpoch: r.services[""].terms.epoch, TermsNumber: r.services[""].terms.number, Leased: r.lease.Left(now) > 0,
@@ -210,6 +211,7 @@ func (r *Relay) Granted(now mono.Time, g *ebbv1.RelayGrant) {
 	rollCall := g.GetDelegation() != nil && g.GetDelegation().GetRollCall() != r.delegation.GetRollCall()
 	r.takeTerms(g)
 	r.takeLives(g)
+	r.reportRate = g.GetReportBytesPerS()
 	if !slices.Equal(r.key, g.GetKey()) {
 		r.key = g.GetKey()
 		r.keys++

@@ -37,11 +37,13 @@ const besideServices = 16 << 20
 type service struct {
 	merger   *meter.Merger
 	reported mono.Time
-	clients  int
-	terms    termsID // zero until the leader has sent some
-	encoded  zonedTerms
-	cuts     cutID
-	expires  mono.Time // of its terms
+	// paidFor is when its last report will have fitted the leader's limit on bytes. Until then its clients' reports are merged.
+	paidFor mono.Time
+	clients int
+	terms   termsID // zero until the leader has sent some
+	encoded zonedTerms
+	cuts    cutID
+	expires mono.Time // of its terms
 }
 
 // enroll puts a client in the service that it states, or in the default one if the configuration has no such service.
@@ -95,17 +97,37 @@ func (r *Relay) addReports(now mono.Time, to []*ebbv1.ServiceRequest, room int) 
 		return cmp.Compare(r.services[a.Name].reported, r.services[b.Name].reported)
 	}) {
 		s := r.services[req.Name]
-		if !few && s.clients > 0 && now.Sub(s.reported) < reportEvery {
+		if s.clients > 0 && (!few && now.Sub(s.reported) < reportEvery || now < s.paidFor) {
 			continue
 		}
 		req.Report, s.reported = s.merger.DrainToSend(), now
 		if s.clients == 0 {
 			delete(r.services, req.Name)
 		}
-		if room -= proto.Size(req.Report); room <= 0 {
+		size := proto.Size(req.Report)
+		if r.charge(now, s, size); size >= room {
 			return
 		}
+		room -= size
 	}
+}
+
+func (r *Relay) charge(now mono.Time, s *service, bytes int) {
+	if r.reportRate > 0 {
+		s.paidFor = now.Add(time.Duration(bytes) * time.Second / time.Duration(r.reportRate))
+	}
+}
+
+// commonReport returns that of the gates and the dispatcher, and of the default service's clients if that is due.
+func (r *Relay) commonReport(now mono.Time) *ebbv1.Report {
+	report, s := r.merger.DrainToSend(), r.services[""]
+	if report != nil && now < s.paidFor {
+		r.merger.AddClient(report.Clients)
+		report.Clients = nil
+	} else {
+		r.charge(now, s, proto.Size(report.GetClients()))
+	}
+	return report
 }
 
 // takeTerms takes in the delegation and the terms of a grant that the relay has just accepted.

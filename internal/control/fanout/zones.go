@@ -64,7 +64,10 @@ func (t *zonedTerms) variantFor(zone string) variant {
 	if t.zones == nil {
 		t.zones = map[string][]patch.Field{}
 		for _, f := range t.whole.Latest().Fields() {
-			if terms := new(ebbv1.Terms); f.Number() == zonesField && proto.Unmarshal(f.Bytes(), terms) == nil && len(terms.Zones) == 1 {
+			if f.Number() != zonesField {
+				continue
+			}
+			if terms := new(ebbv1.Terms); proto.Unmarshal(f.Bytes(), terms) == nil && len(terms.Zones) == 1 {
 				t.zones[terms.Zones[0].Name] = patch.FieldsOf(&ebbv1.Terms{Pools: terms.Zones[0].Pools})
 			}
 		}

@@ -17,6 +17,9 @@ import (
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
+// reportBytesPerSecond is the most of one service's reports, from all relays, if there are other services. It takes about a quarter of a core to read.
+const reportBytesPerSecond = 16 << 20
+
 // Settings is what operators have decided.
 type Settings = services.Settings
 
@@ -144,7 +147,9 @@ func (l *Leader) Renew(now mono.Time, req *ebbv1.RelayRequest, unixMs int64) *eb
 	grant.CellPlan, grant.ZonePlans = l.placer.plan(now, req)
 	l.noteZones(now, req)
 	grant.MeanLoad = l.meanLoad(req.GetZone())
-	l.writeTerms(now, grant, req)
+	if l.writeTerms(now, grant, req); len(l.decided.services) > 0 {
+		grant.ReportBytesPerS = uint32(reportBytesPerSecond / len(l.relays))
+	}
 	if req.GetTermsEpoch() != l.epoch || req.GetDelegation() != l.delegation.Number {
 		grant.Delegation = l.delegation
 	}

@@ -155,9 +155,8 @@ func (l *Leader) plan(now mono.Time, work func()) {
 func (l *Leader) publish(d decision, r services.Result) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	changed := d.settings.Config != l.decided.settings.Config
+	changed := d.settings.Config != l.decided.settings.Config || !maps.Equal(d.budgets, l.decided.budgets) || l.delegation == nil
 	for _, c := range r.Changes {
-		changed = changed || c.Terms != nil
 		l.takeTerms(c)
 	}
 	if d.settings.Config != l.decided.settings.Config {

@@ -102,7 +102,7 @@ func (f *Forecast) Curves() []Curve {
 			own[n], all[at].Cores = slices.Insert(own[n], at, Point{price, ratio(cores, z.Rate)}), all[at].Cores+cores
 		}
 	}
-	cost := trial.leastCost(pool)
+	cost := trial.leastCosts[pool]
 	if math.IsInf(cost, 1) {
 		return own
 	}
@@ -127,7 +127,6 @@ func (f *Forecast) Curves() []Curve {
 	return own
 }
 
-// leastCost is that of the cheapest stage that can run on a pool, or infinite if none can.
 func (m *Market) leastCost(pool int) float64 {
 	least := math.Inf(1)
 	for p := range m.terms.Plans {

@@ -71,7 +71,7 @@ func (m *Market) fairConstraints(groups []*group) (constraints []constraint) {
 		}
 	}
 	for _, g := range groups {
-		constraints = append(constraints, constraint{&g.boost, func() float64 { return fairSlack / g.served(&atPool, &atCap) }, 1, 1})
+		constraints = append(constraints, constraint{&g.boost, func() float64 { return fairSlack / g.served(&atPool, &atCap) }, 1, 1, 0})
 	}
 	return constraints
 }
@@ -162,14 +162,14 @@ func (z *zone) fullLoad(d *demand, pool int) float64 {
 }
 
 // freed returns the tiers with every open shard at no price.
-func freed(tiers *[shardTiers]tier) *[shardTiers]tier {
+func freed(tiers *[shardTiers]float64) *[shardTiers]float64 {
 	if tiers == nil {
 		return nil
 	}
 	free := *tiers
 	for i := range free {
-		if !math.IsInf(free[i].price, 1) {
-			free[i].price = 0
+		if !math.IsInf(free[i], 1) {
+			free[i] = 0
 		}
 	}
 	return &free

@@ -1,7 +1,6 @@
 package market
 
 import (
-	"cmp"
 	"iter"
 	"math"
 	"slices"
@@ -166,13 +165,12 @@ func (v *Verdict) Dearest() Item {
 	tiers := z.tiers[worst]
 	item := Item{Pool: worst, Closed: math.IsInf(byPool[worst], 1), ByShard: tiers != nil}
 	if item.ByShard && prices.Pools[worst] > 1.25*lowPrice(tiers) {
-		item.DearShard = &tiers[v.tier].shard
+		item.DearShard = &z.tierShards[worst][v.tier]
 	}
 	return item
 }
 
 // lowPrice is the one that a quarter of a sharded pool's traffic pays at most.
-func lowPrice(tiers *[shardTiers]tier) float64 {
-	sorted := slices.SortedFunc(slices.Values(tiers[:]), func(a, b tier) int { return cmp.Compare(a.price, b.price) })
-	return sorted[shardTiers/4].price
+func lowPrice(tiers *[shardTiers]float64) float64 {
+	return slices.Sorted(slices.Values(tiers[:]))[shardTiers/4]
 }

@@ -38,8 +38,7 @@ type Market struct {
 	tallies []*tally
 	tallied int
 	// work counts the net values that have been worked out, which is about what the time goes by.
-	work    int
-	charged [shardTiers]choose.Charges // for charges
+	work int
 
 	limits Limits
 	within float64 // how close a load must come to its target
@@ -55,6 +54,8 @@ type Market struct {
 	segments []segmentDemand // in the order of the terms
 	// meanGain and meanSize are over all options, and give prices their scale.
 	meanGain, meanSize float64
+	// leastCosts is that of the cheapest stage that can run on each pool, or infinite if none can.
+	leastCosts [choose.MaxPools]float64
 	// In any sum, one request's value and size count up to these, or it could outweigh all the rest.
 	mostValue, mostSize float64
 }
@@ -89,6 +90,9 @@ func New(terms *pb.Terms, offers []Offer, old *Market) *Market {
 		ScaleValues(terms, p, 1+m.boosts[p])
 	}
 	m.compiled = choose.Compile(terms)
+	for pool := range terms.Pools {
+		m.leastCosts[pool] = m.leastCost(pool)
+	}
 	plans := len(terms.Plans)
 	m.options = slices.Grow(m.options[:0], len(offers)*plans)[:len(offers)*plans]
 	var weight float64

@@ -30,7 +30,7 @@ func (z *zone) clearShards(pool int, supply float64, shards []Shard, raiseOnly b
 		prices[i] = z.prices[pool]
 	}
 
-	tiers, filled, traffic, mean := new([shardTiers]tier), 0, 0.0, 0.0
+	tiers, names, filled, traffic, mean := new([shardTiers]float64), new([shardTiers]string), 0, 0.0, 0.0
 	for i := range shards {
 		s := &shards[i]
 		above, exact := slices.BinarySearch(levels, headroom(*s))
@@ -40,14 +40,14 @@ func (z *zone) clearShards(pool int, supply float64, shards []Shard, raiseOnly b
 		}
 		mean += s.price * s.Traffic
 		for traffic += s.Traffic; filled < shardTiers && float64(filled)+0.5 <= traffic*shardTiers; filled++ {
-			tiers[filled] = tier{s.Name, s.price}
+			tiers[filled], names[filled] = s.price, s.Name
 		}
 	}
 	// What is left of the traffic is for shards that have no gate.
 	for ; filled < shardTiers; filled++ {
-		tiers[filled].price = math.Inf(1)
+		tiers[filled] = math.Inf(1)
 	}
-	z.tiers[pool], z.prices[pool], z.cheapest[pool] = tiers, mean/traffic, slices.Min(prices)
+	z.tiers[pool], z.tierShards[pool], z.prices[pool], z.cheapest[pool] = tiers, names, mean/traffic, slices.Min(prices)
 	return moved
 }
 

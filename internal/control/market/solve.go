@@ -13,6 +13,8 @@ type constraint struct {
 	load   func() float64
 	target float64
 	scale  float64 // a price that would deter a typical request
+	// grain is the load of one typical offer. No price can give a load that is closer to the target than that, so it is not sought.
+	grain float64
 }
 
 const noPool = -1
@@ -20,7 +22,8 @@ const noPool = -1
 // solve finds dual prices: each is zero, or just high enough for its resource. The fixed pool keeps its price.
 // It clears one resource at a time, starting from the last market's prices.
 // That can converge slowly where two resources limit the same plan, so the last
-// sweeps only raise, which leaves every load within its target.
+// sweeps only raise, which leaves every load within its target. Those come early
+// if the work passes its budget, and the next market then goes on from there.
 func (m *Market) solve(fixed int) {
 	m.contested = m.findContested()
 	moves := func(pool int) bool { return pool != fixed && m.ample&(1<<pool) == 0 }
@@ -44,8 +47,12 @@ func (m *Market) solve(fixed int) {
 	}
 	fair := m.fairConstraints(groups)
 	const raisingSweeps = 2
-	for sweep, moved := 0, true; moved && sweep < maxSweeps+raisingSweeps; sweep++ {
-		raiseOnly := sweep >= maxSweeps
+	sweeps, budget := maxSweeps, m.work+workPerOffer*len(m.bids)
+	for sweep, moved := 0, true; moved && sweep < sweeps+raisingSweeps; sweep++ {
+		if m.work > budget {
+			sweeps = min(sweeps, sweep)
+		}
+		raiseOnly := sweep >= sweeps
 		moved = false
 		for i := 0; i < len(fair) && !raiseOnly; i++ {
 			moved = fair[i].clear(m.within, false) || moved
@@ -72,7 +79,7 @@ func (m *Market) fleetConstraints() (constraints []constraint) {
 	for k, target := range m.limits.Caps {
 		if !closeIfEmpty(&m.caps[k], target) {
 			load := func() float64 { return m.capLoad(only(m.contested.caps[k].pay, m.demand().units), k) }
-			constraints = append(constraints, constraint{&m.caps[k], load, target, m.scale(m.capLoad(&oneOfEach, k))})
+			constraints = append(constraints, constraint{&m.caps[k], load, target, m.scale(m.capLoad(&oneOfEach, k)), 0})
 		}
 	}
 	for i, most := range m.limits.Attempts {
@@ -81,7 +88,7 @@ func (m *Market) fleetConstraints() (constraints []constraint) {
 			continue
 		}
 		load := func() float64 { return max(m.boundAttempts(i)/most, m.crowding(i)) }
-		constraints = append(constraints, constraint{&m.tolls[i], load, 1, m.scale(1)})
+		constraints = append(constraints, constraint{&m.tolls[i], load, 1, m.scale(1), m.rate() / float64(len(m.bids)) / most})
 	}
 	for i, most := range m.limits.Coverage {
 		if segment, r := m.terms.Segments[i], m.contested.segments[i]; m.hasBar(i) {
@@ -89,7 +96,7 @@ func (m *Market) fleetConstraints() (constraints []constraint) {
 				most *= 1 - darkBudget
 			}
 			load := func() float64 { return m.mostCoverage(r.pay, i) }
-			constraints = append(constraints, constraint{&segment.Bar, load, most, m.scale(ratio(1, m.meanSize))})
+			constraints = append(constraints, constraint{&segment.Bar, load, most, m.scale(ratio(1, m.meanSize)), ratio(1, float64(m.segments[i].samples))})
 		}
 	}
 	return constraints
@@ -152,7 +159,8 @@ func closeIfEmpty(price *float64, supply float64) (closed bool) {
 
 func (z *zone) poolConstraint(pool int, target float64, over *tally) constraint {
 	load := func() float64 { d := z.demandIn(over); return z.loadOf(z.contested.pools[pool].pay, &d, pool) }
-	return constraint{&z.prices[pool], load, target, z.scale(max(z.poolLoad(&oneOfEach, pool), 1e-3))}
+	grain := ratio(z.Rate, float64(len(over.bids))) * z.meanSize * z.leastCosts[pool]
+	return constraint{&z.prices[pool], load, target, z.scale(max(z.poolLoad(&oneOfEach, pool), 1e-3)), grain}
 }
 
 // loadOf is the load of some plans that a pool's price holds down.
@@ -170,11 +178,11 @@ func (z *zone) loadOf(plans uint16, d *demand, pool int) float64 {
 // clear moves the price until the load is near its target, or the price is zero.
 // It reports whether the price moved by much.
 func (c constraint) clear(within float64, raiseOnly bool) (moved bool) {
-	start := *c.price
+	start, under := *c.price, max(within, min(c.grain/c.target, mostGrain))
 	// excess sets a price. It is 0 if that will do, and otherwise has the sign of the move needed.
 	excess := func(price float64) float64 {
 		*c.price = price
-		if e := c.load()/c.target - 1; e > within || e < -within && price > 0 {
+		if e := c.load()/c.target - 1; e > within || e < -under && price > 0 {
 			return e
 		}
 		return 0

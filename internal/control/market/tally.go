@@ -56,8 +56,9 @@ func (m *Market) layOut(t *tally) {
 	m.work += len(t.bids) * len(m.terms.Plans)
 }
 
-// update brings a tally to the present bars, and to the charges of each tier or of all.
-func (m *Market) update(t *tally, charges []choose.Charges) {
+// update brings a tally to the present bars and prices.
+func (z *zone) update(t *tally) {
+	m, prices := z.Market, z.meanPrices()
 	if t.weighed != m.weighed {
 		m.layOut(t)
 	}
@@ -70,7 +71,7 @@ func (m *Market) update(t *tally, charges []choose.Charges) {
 	for i := 0; moved && i < len(t.bids); i++ {
 		t.table.SetBar(i, m.terms.Segments[t.bids[i].Segment].Bar)
 	}
-	m.work += t.table.Price(charges, func(i int, was, is choose.Choice) {
+	m.work += t.table.Price(&prices, &z.tiers, func(i int, was, is choose.Choice) {
 		m.count(t, t.bids[i], was, -1)
 		m.count(t, t.bids[i], is, 1)
 	})
@@ -116,7 +117,7 @@ type demand struct {
 
 // demandOf has a tally's bids stand for so many requests a second, at the zone's present prices.
 func (z *zone) demandOf(t *tally, rate float64) (d demand) {
-	z.update(t, z.charges())
+	z.update(t)
 	d.add(&t.sum, ratio(rate, t.share), len(z.terms.Plans))
 	return d
 }
@@ -170,7 +171,7 @@ func (m *Market) demand() demand {
 
 // choices returns those of the zone's bids at the present prices, and how many requests a second each stands for, for each of its share.
 func (z *zone) choices() (choices []choose.Choice, perShare float64) {
-	z.update(z.own, z.charges())
+	z.update(z.own)
 	return z.own.table.Choices(), ratio(z.Rate, z.own.share)
 }
 

@@ -50,6 +50,10 @@ const (
 	// Curves rest on smaller samples.
 	tolerance, curveTolerance = 0.015, 0.045
 	maxSweeps                 = 8
+	// A load may be under its target by one offer's, up to mostGrain of it.
+	mostGrain = 0.25
+	// workPerOffer is the solver's budget, in net values worked out. They take about 2 ns each.
+	workPerOffer = 1000
 	// A stage with two pools moves from one to the other as the gap between their prices
 	// changes by tieBand of their sum.
 	tieBand = 0.15

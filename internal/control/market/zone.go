@@ -66,7 +66,9 @@ type zone struct {
 
 	// tiers holds a sharded pool's prices, at evenly spaced quantiles of its
 	// traffic. Bid i pays tier i mod shardTiers. It is nil for other pools.
-	tiers [choose.MaxPools]*[shardTiers]tier
+	tiers choose.ShardPrices
+	// tierShards names a shard of each tier.
+	tierShards [choose.MaxPools]*[shardTiers]string
 	// cheapest is the least price of any of a sharded pool's shards.
 	cheapest [choose.MaxPools]float64
 }
@@ -84,11 +86,6 @@ type lossCurve struct {
 	prices []float64
 	at     mono.Time
 	supply float64
-}
-
-type tier struct {
-	shard string
-	price float64
 }
 
 // enter replaces the zones, which keep their quotes.
@@ -142,33 +139,10 @@ func (z *zone) pricesAt(tier int) choose.Prices {
 	prices := z.meanPrices()
 	for pool, tiers := range z.tiers[:len(z.terms.Pools)] {
 		if tiers != nil {
-			prices.Pools[pool] = tiers[tier].price
+			prices.Pools[pool] = tiers[tier]
 		}
 	}
 	return prices
-}
-
-// charges returns what each tier pays, or what all do. It holds until the market's next call.
-func (z *zone) charges() []choose.Charges {
-	charges := z.charged[:1]
-	if slices.ContainsFunc(z.tiers[:len(z.terms.Pools)], func(tiers *[shardTiers]tier) bool { return tiers != nil }) {
-		charges = z.charged[:]
-	}
-	prices := z.meanPrices()
-	for tier := range charges {
-		moved := tier == 0
-		for pool, tiers := range z.tiers[:len(z.terms.Pools)] {
-			if tiers != nil {
-				moved, prices.Pools[pool] = moved || prices.Pools[pool] != tiers[tier].price, tiers[tier].price
-			}
-		}
-		if moved {
-			z.compiled.Charge(&prices, &charges[tier])
-		} else {
-			charges[tier] = charges[tier-1]
-		}
-	}
-	return charges
 }
 
 // poolLoad is the CPU-milliseconds per second that some units of each plan put on a pool.

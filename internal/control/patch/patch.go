@@ -102,25 +102,30 @@ func Diff(base, to *Text) *pb.TermsPatch {
 	if base == nil || to.size < leastBytes {
 		return nil
 	}
-	p, next, added := &pb.TermsPatch{Base: base.sum, Sum: to.sum}, 0, 0
-	last := &pb.TermsPiece{} // Each has new fields, and then a run of the base's.
-	for _, f := range to.fields {
-		at := base.find(f, next)
-		if len(p.Pieces) == 0 || last.Count > 0 && at != next {
-			last = &pb.TermsPiece{}
-			p.Pieces = append(p.Pieces, last)
+	places, next, added := make([]int, len(to.fields)), 0, 0
+	for i, f := range to.fields {
+		if places[i] = base.find(f, next); places[i] < 0 {
+			added += len(f.bytes)
+		} else {
+			next = places[i] + 1
 		}
-		if at < 0 {
-			last.Fields, added = append(last.Fields, f.bytes...), added+len(f.bytes)
-			continue
-		}
-		if last.Count == 0 {
-			last.From = uint32(at)
-		}
-		last.Count, next = last.Count+1, at+1
 	}
 	if added > to.size*3/4 {
 		return nil
+	}
+	p, room := &pb.TermsPatch{Base: base.sum, Sum: to.sum}, make([]byte, 0, added)
+	for i := 0; i < len(places); {
+		piece := &pb.TermsPiece{}
+		for room = room[len(room):]; i < len(places) && places[i] < 0; i++ {
+			room = append(room, to.fields[i].bytes...)
+		}
+		if piece.Fields = slices.Clip(room); i < len(places) {
+			piece.From = uint32(places[i])
+		}
+		for ; i < len(places) && places[i] == int(piece.From+piece.Count); i++ {
+			piece.Count++
+		}
+		p.Pieces = append(p.Pieces, piece)
 	}
 	return p
 }

@@ -11,21 +11,26 @@ import (
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
-// mostSavedValues, each of one plan in one segment, take about half of a save.
-const mostSavedValues = 16384
+// mostValues, each of one plan in one segment, take about half of a save.
+const mostValues = 16384
+
+// values counts those in all services' terms.
+func (a *All) values() (n int) {
+	for _, s := range a.list {
+		n += max(len(s.out.Terms.GetSegments()), len(s.saved.GetTerms().GetSegments())) * len(s.config.Plans)
+	}
+	return n
+}
 
 // save joins the services' latest states, each with its plans' belongings as they are now. So a plan that has just moved is in exactly one.
 // The withdrawals are kept together, where they outlast a state that there is no room for.
 func (a *All) save() *pb.PolicyState {
 	var named []*pb.SavedService
 	var withdrawn []*pb.SavedWithdrawal
-	values := 0
-	for _, s := range a.list {
-		values += len(s.saved.GetTerms().GetSegments()) * len(s.config.Plans)
-	}
+	tooMany := a.values() > mostValues
 	for _, s := range a.list[1:] {
 		state := policy.WithBelongings(s.saved, s.held())
-		if values > mostSavedValues {
+		if tooMany {
 			state.Terms.Segments = s.withoutOrdinary(state.Terms.Segments)
 		}
 		withdrawn, state.Withdrawals = append(withdrawn, state.Withdrawals...), nil

@@ -25,6 +25,7 @@ var ErrBusy = errors.New("the leader is busy")
 
 // Status describes one service, or all together if name is "". It also lists the services described, if any has a name.
 // It reads each between two of its turns, and only names one that stays busy for a second.
+// Past mostValues, plans are described by segment only in the status of one service.
 func (a *All) Status(now mono.Time, name string) (*pb.PolicyStatus, []*pb.ServiceStatus, error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -37,11 +38,15 @@ func (a *All) Status(now mono.Time, name string) (*pb.PolicyStatus, []*pb.Servic
 	var each []*pb.PolicyStatus
 	var list []*pb.ServiceStatus
 	var overview policy.Overview
+	brief := len(described) > 1 && a.values() > mostValues
 	joint, left := map[string][]*pb.Advice{}, patience
 	for _, s := range described {
 		status, shared := &pb.PolicyStatus{Stopped: settings.Stopped, Limit: settings.Limit, GuardLimit: 1}, a.jointAdvice(s)
 		if !a.read(s, &left, func() {
 			status = s.Status(now)
+			for i := 0; brief && i < len(status.Plans); i++ {
+				status.Plans[i].Segments = nil
+			}
 			overview.Add(s.Overview())
 			for pool, advice := range shared {
 				joint[pool] = s.WithCores(pool, advice)

@@ -2094,9 +2094,11 @@ type RelayGrant struct {
 	// In place of terms.
 	TermsPatch *TermsPatch `protobuf:"bytes,43,opt,name=terms_patch,json=termsPatch,proto3" json:"terms_patch,omitempty"`
 	// There was no room for the terms of some services, which have no entry in terms_lives. The relay should ask again at once.
-	MoreTerms     bool `protobuf:"varint,44,opt,name=more_terms,json=moreTerms,proto3" json:"more_terms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MoreTerms bool `protobuf:"varint,44,opt,name=more_terms,json=moreTerms,proto3" json:"more_terms,omitempty"`
+	// The most that the relay should send of any one service's clients' reports, or 0 for no limit.
+	ReportBytesPerS uint32 `protobuf:"varint,45,opt,name=report_bytes_per_s,json=reportBytesPerS,proto3" json:"report_bytes_per_s,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RelayGrant) Reset() {
@@ -2239,6 +2241,13 @@ func (x *RelayGrant) GetMoreTerms() bool {
 		return x.MoreTerms
 	}
 	return false
+}
+
+func (x *RelayGrant) GetReportBytesPerS() uint32 {
+	if x != nil {
+		return x.ReportBytesPerS
+	}
+	return 0
 }
 
 // TermsPatch makes an encoded Terms out of an earlier one, field by field.
@@ -3160,7 +3169,7 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\x06report\x18\x02 \x01(\v2\x0e.ebb.v1.ReportR\x06report\x12\x1f\n" +
 	"\vterms_epoch\x18\x03 \x01(\x04R\n" +
 	"termsEpoch\x12!\n" +
-	"\fterms_number\x18\x04 \x01(\x04R\vtermsNumber\"\x9b\x05\n" +
+	"\fterms_number\x18\x04 \x01(\x04R\vtermsNumber\"\xc8\x05\n" +
 	"\n" +
 	"RelayGrant\x12(\n" +
 	"\x05offer\x18\x01 \x01(\v2\x12.ebb.v1.LeaseOfferR\x05offer\x12!\n" +
@@ -3186,7 +3195,8 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\vterms_patch\x18+ \x01(\v2\x12.ebb.v1.TermsPatchR\n" +
 	"termsPatch\x12\x1d\n" +
 	"\n" +
-	"more_terms\x18, \x01(\bR\tmoreTermsB\b\n" +
+	"more_terms\x18, \x01(\bR\tmoreTerms\x12+\n" +
+	"\x12report_bytes_per_s\x18- \x01(\rR\x0freportBytesPerSB\b\n" +
 	"\x06_terms\"^\n" +
 	"\n" +
 	"TermsPatch\x12\x12\n" +
