@@ -58,7 +58,11 @@ func (n *controllerNode) bootController(p *process) {
 		c.broadcastStanding()
 	})
 	p.every(leader.ConfirmEvery, c.inOffice(c.confirm))
-	p.every(leader.ThinkEvery, c.inOffice(func() { c.leader.Think(c.now) }))
+	p.every(leader.ThinkEvery, c.inOffice(func() {
+		if c.leader.Think(c.now); c.leader.SaveIsUrgent() {
+			c.save()
+		}
+	}))
 	p.every(leader.GatesEvery, c.inOffice(func() { c.leader.Gates(c.now, c.directory.Listing()) }))
 	p.every(leader.SaveEvery, c.inOffice(c.save))
 	p.every(leader.EstimatesEvery, c.inOffice(c.estimate))

@@ -80,7 +80,7 @@ func (c *Controller) lead(ctx context.Context, epoch uint64) {
 	go advise(ctx, t) // The next term waits for no curve.
 	duties.Go(func() { c.placeGates(ctx, t) })
 	duties.Go(func() { every(ctx, leader.SaveEvery, func() { _ = c.save(ctx, nil) }) })
-	duties.Go(func() { every(ctx, leader.ThinkEvery, func() { c.saveIfUrgent(ctx, t) }) })
+	duties.Go(func() { c.saveWhatIsUrgent(ctx, t) })
 	if c.cfg.Ledger != nil {
 		duties.Go(func() { every(ctx, leader.EstimatesEvery, func() { c.estimate(ctx) }) })
 	}
@@ -181,9 +181,14 @@ func (c *Controller) placeGates(ctx context.Context, t *term) {
 	}
 }
 
-func (c *Controller) saveIfUrgent(ctx context.Context, t *term) {
-	if t.SaveIsUrgent() {
-		_ = c.save(ctx, nil) // It logs a failure, and the next save has the cut too.
+// saveWhatIsUrgent rests in the same way, since a save holds all the gates and they may keep coming.
+func (c *Controller) saveWhatIsUrgent(ctx context.Context, t *term) {
+	for took := time.Duration(0); wait.Sleep(ctx, min(max(leader.ThinkEvery, 4*took), leader.SaveEvery)); {
+		began := mono.Now()
+		if t.SaveIsUrgent() {
+			_ = c.save(ctx, nil) // It logs a failure, and the next save has the same.
+		}
+		took = mono.Now().Sub(began)
 	}
 }
 

@@ -47,9 +47,18 @@ func (r *Relay) allowGates(now mono.Time, grant *ebbv1.RelayGrant, anew, rollCal
 			r.hurry = r.hurry || r.awaited == 0 && p.claiming(now) // The request left it out.
 			continue
 		}
+		if g.allowance == nil {
+			g.joinsUntil = now.Add(joinFor)
+		}
 		g.allowance, g.version, g.expires = a, r.lease.Version(), r.lease.Expires()
 		r.announce(p)
+		r.hurry = r.hurry || now < g.joinsUntil && g.lacksPlace()
 	}
+}
+
+// lacksPlace reports whether the leader has yet to store the gate, or to put it in a cell.
+func (g *gate) lacksPlace() bool {
+	return !g.allowance.GetStopped() && g.allowance.GetShare() == 0 || g.hello.GetCell() == "" && len(g.record.GetCells())+len(g.record.GetZoneCells()) == 0
 }
 
 // needsLeader reports whether a claim tells of a handler that outlasts a stop, or asks for a slice of a cap.

@@ -102,7 +102,7 @@ func (r *Relay) Due(now mono.Time) (due []*Peer) {
 	r.recheck = false
 	for _, p := range r.gates {
 		if g := p.gate; g.allowance != nil &&
-			(!g.toldAny || g.allowance.GetShare() < g.toldShare || g.expires.Sub(g.toldExpires) > staleGrant) {
+			(!g.toldAny || g.allowance.GetShare() < g.toldShare || g.toldShare == 0 && g.allowance.GetShare() > 0 || g.expires.Sub(g.toldExpires) > staleGrant) {
 			due = append(due, p)
 		}
 	}

@@ -25,6 +25,8 @@ const (
 	awayAfter = 900 * time.Millisecond
 	// claimFor is how long a gate's claim is repeated to the leader.
 	claimFor = 1500 * time.Millisecond
+	// For up to joinFor, the relay hurries its rounds for a new gate that has no share or no cell yet.
+	joinFor = time.Second
 	// maxClaimed bounds a gate's claim. No configuration that a server of 0.3 can read has more caps.
 	maxClaimed = 64
 )
@@ -86,6 +88,9 @@ type gate struct {
 	allowance *ebbv1.GateAllowance
 	version   lease.Version
 	expires   mono.Time
+
+	// joinsUntil is joinFor after its first allowance from this relay.
+	joinsUntil mono.Time
 
 	toldShare   float64
 	toldExpires mono.Time

@@ -40,6 +40,9 @@ func (l *Leader) allowGate(now, expires mono.Time, c *ebbv1.GateClaim) *ebbv1.Ga
 	a := lease.Delegated(l.delegation, c.GetPool(), c.GetShard(), at.record.GetZone())
 	a.Gate, a.Cells, a.ZoneCells = c.GetGate(), at.cells, at.zoneCells
 	_, stored := slices.BinarySearch(l.savedGates, a.Gate)
+	if !stored {
+		l.saveNow.Store(true)
+	}
 	if !stored || at.record == nil && len(l.delegation.Zones) > 0 { // It may be in one of those.
 		a.Share = 0
 	}

@@ -6,7 +6,7 @@ import "time"
 const (
 	ConfirmEvery   = 200 * time.Millisecond
 	ThinkEvery     = 10 * time.Millisecond
-	GatesEvery     = 100 * time.Millisecond
+	GatesEvery     = 20 * time.Millisecond
 	SaveEvery      = 500 * time.Millisecond
 	EstimatesEvery = time.Second
 )

@@ -36,7 +36,7 @@ func (l *Leader) TakeSave() *ebbv1.PolicyState {
 	return save
 }
 
-// SaveIsUrgent reports, once, that there is a new cut to save.
+// SaveIsUrgent reports, once, that there is a new cut to save, or a gate that waits to be stored.
 func (l *Leader) SaveIsUrgent() bool { return l.saveNow.Swap(false) }
 
 // Saved notes that the group holds a state from TakeSave.

@@ -1,6 +1,7 @@
 package services
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
@@ -107,7 +108,7 @@ func (t *Turn) Run(clock func() mono.Time) (cut bool) {
 	}
 	out, change := s.Advance(t.at), Change{Service: s.name, At: t.at, Settings: t.settings}
 	if out.Terms != s.out.Terms {
-		change.Cut = out.Cut
+		change.Cut = out.Cut || reopens(s.out.Terms, out.Terms)
 		s.encoder.encode(out.Terms, t.several, &change)
 	}
 	took := clock().Sub(began)
@@ -120,6 +121,13 @@ func (t *Turn) Run(clock func() mono.Time) (cut bool) {
 	}
 	s.release()
 	return change.Cut
+}
+
+// reopens reports whether a pool has replicas again. The new prices are for no more than have come, so all clients may have them at once.
+func reopens(old, next *pb.Terms) bool {
+	return slices.ContainsFunc(next.Pools, func(p *pb.PoolTerms) bool {
+		return !p.Reserved && !p.Closed && slices.ContainsFunc(old.GetPools(), func(was *pb.PoolTerms) bool { return was.Name == p.Name && was.Closed && was.Cores == 0 })
+	})
 }
 
 // take keeps what a turn has come to for the next Collect.
