@@ -71,8 +71,9 @@ type Relay struct {
 	informed bool   // a controller's directory has arrived
 	// services always has the default one, whose merger also takes the gates' reports.
 	services    map[string]*service
-	reportRate  uint32 // bytes a second for each of them, or 0
-	zoneChanges uint64 // counts those of the operators' stops and limits
+	reportRate  uint32    // bytes a second for all of them, or 0
+	paidFor     mono.Time // as a service's is
+	zoneChanges uint64    // counts those of the operators' stops and limits
 	key         []byte
 	keys        uint64 // counts the keys
 	unixMs      int64  // the leader's clock at grantedAt

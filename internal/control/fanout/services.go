@@ -3,6 +3,7 @@ package fanout
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -22,6 +23,8 @@ const (
 	maxStrays = 5
 	// With more than fewServices, each reports in every second round, which halves the leader's work on reports.
 	fewServices, reportEvery = 16, 2*roundEvery - hurriedRound
+	// leastOffers may be in any report.
+	leastOffers = 2
 	// A controller takes 4 MiB. That leaves room for one more report on clients, and for the rest of a request.
 	reportsBytes = 4<<20 - meter.MaxClientBytes - 512<<10
 )
@@ -38,12 +41,13 @@ type service struct {
 	merger   *meter.Merger
 	reported mono.Time
 	// paidFor is when its last report will have fitted the leader's limit on bytes. Until then its clients' reports are merged.
-	paidFor mono.Time
-	clients int
-	terms   termsID // zero until the leader has sent some
-	encoded zonedTerms
-	cuts    cutID
-	expires mono.Time // of its terms
+	paidFor   mono.Time
+	offerRate float64 // the most to pass on in a second, or 0
+	clients   int
+	terms     termsID // zero until the leader has sent some
+	encoded   zonedTerms
+	cuts      cutID
+	expires   mono.Time // of its terms
 }
 
 // enroll puts a client in the service that it states, or in the default one if the configuration has no such service.
@@ -97,10 +101,17 @@ func (r *Relay) addReports(now mono.Time, to []*ebbv1.ServiceRequest, room int) 
 		return cmp.Compare(r.services[a.Name].reported, r.services[b.Name].reported)
 	}) {
 		s := r.services[req.Name]
+		if now < r.paidFor.Add(-roundEvery) {
+			return
+		}
 		if s.clients > 0 && (!few && now.Sub(s.reported) < reportEvery || now < s.paidFor) {
 			continue
 		}
-		req.Report, s.reported = s.merger.DrainToSend(), now
+		offers := math.MaxInt
+		if s.offerRate > 0 {
+			offers = leastOffers + int(s.offerRate*min(now.Sub(s.reported), time.Second).Seconds())
+		}
+		req.Report, s.reported = s.merger.DrainWith(offers), now
 		if s.clients == 0 {
 			delete(r.services, req.Name)
 		}
@@ -112,9 +123,11 @@ func (r *Relay) addReports(now mono.Time, to []*ebbv1.ServiceRequest, room int) 
 	}
 }
 
+// charge counts a report against the leader's limit on bytes, of which one service may have a quarter.
 func (r *Relay) charge(now mono.Time, s *service, bytes int) {
 	if r.reportRate > 0 {
-		s.paidFor = now.Add(time.Duration(bytes) * time.Second / time.Duration(r.reportRate))
+		takes := time.Duration(bytes) * time.Second / time.Duration(r.reportRate)
+		s.paidFor, r.paidFor = now.Add(4*takes), max(r.paidFor, now).Add(min(takes, roundEvery))
 	}
 }
 
@@ -161,6 +174,7 @@ func (r *Relay) takeLives(g *ebbv1.RelayGrant) {
 	}
 	for _, l := range g.GetTermsLives() {
 		if s := r.services[l.GetService()]; s != nil {
+			s.offerRate = float64(l.GetOffersPerS())
 			s.expires = r.lease.Asked(g.GetOffer().GetRequest()).Add(min(time.Duration(l.GetLifeNs()), lease.Max))
 		}
 	}

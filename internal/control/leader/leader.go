@@ -17,8 +17,9 @@ import (
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
-// reportBytesPerSecond is the most of one service's reports, from all relays, if there are other services. It takes about a quarter of a core to read.
-const reportBytesPerSecond = 16 << 20
+// reportBytesPerSecond is the most of clients' reports, from all relays, if there are several services. It takes about a core to read.
+// Past that relays merge them for longer.
+const reportBytesPerSecond = 48 << 20
 
 // Settings is what operators have decided.
 type Settings = services.Settings
@@ -91,6 +92,7 @@ func (l *Leader) Confirm(started mono.Time) {
 	l.book.Confirm(started, l.caps.totals)
 	l.roll.Confirm(started)
 	l.stopDisobedient(started)
+	l.forgetAskers(started)
 }
 
 // Set puts an operator's change in force, and counts it as a cut so that it is pushed. Stops, limits and caps bind

@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -18,6 +19,8 @@ const (
 	stoppedNumber = 1 << 62
 	// A grant has about wholeTermsBytes of whole terms at most, so that a relay that lacks many is not kept waiting for its own lease.
 	wholeTermsBytes = 4 << 20
+	// Relays pass on up to spareOffers times as many as a service's sample takes. Clients survey every request until its rate is known.
+	spareOffers = 4
 )
 
 // terms are one service's.
@@ -35,12 +38,14 @@ type terms struct {
 	// settings are those that they allow for. They must allow for later stops and limits by obeyBy, unless that is zero.
 	settings Settings
 	obeyBy   mono.Time
+	// askers has when each relay with clients of the service last asked.
+	askers map[uint64]mono.Time
 }
 
 func (l *Leader) takeTerms(c services.Change) {
 	t := l.terms[c.Service]
 	if t == nil {
-		t = &terms{settings: l.decided.settings}
+		t = &terms{settings: l.decided.settings, askers: map[uint64]mono.Time{}}
 		l.terms[c.Service] = t
 	}
 	commanded := !c.Settings.Same(t.settings)
@@ -89,6 +94,12 @@ func (l *Leader) stopDisobedient(now mono.Time) {
 	}
 }
 
+func (l *Leader) forgetAskers(now mono.Time) {
+	for _, t := range l.terms {
+		maps.DeleteFunc(t.askers, func(_ uint64, at mono.Time) bool { return now.Sub(at) > countedFor })
+	}
+}
+
 // termsExpire is when the first of the terms that a relay has clients of do.
 func (l *Leader) termsExpire(req *ebbv1.RelayRequest) mono.Time {
 	first := l.terms[""].expires
@@ -122,7 +133,7 @@ func (l *Leader) writeTerms(now mono.Time, grant *ebbv1.RelayGrant, req *ebbv1.R
 		grant.Terms, grant.TermsPatch = sent.Terms, sent.Patch
 	}
 	grant.TermsLives = append(make([]*ebbv1.TermsLife, 0, 1+len(req.GetServices())), &ebbv1.TermsLife{LifeNs: int64(lease.Life(first.expires, now))})
-	room := wholeTermsBytes
+	room, offers := wholeTermsBytes, spareOffers*services.OffersPerSecond(len(l.decided.services))
 	for _, s := range req.GetServices() {
 		t := l.terms[s.GetName()]
 		if t == nil {
@@ -136,6 +147,9 @@ func (l *Leader) writeTerms(now mono.Time, grant *ebbv1.RelayGrant, req *ebbv1.R
 			sent.Name, room = s.GetName(), room-len(sent.Terms)
 			grant.Services = append(grant.Services, sent)
 		}
-		grant.TermsLives = append(grant.TermsLives, &ebbv1.TermsLife{Service: s.GetName(), LifeNs: int64(lease.Life(t.expires, now))})
+		t.askers[req.GetRelay()] = now
+		grant.TermsLives = append(grant.TermsLives, &ebbv1.TermsLife{
+			Service: s.GetName(), LifeNs: int64(lease.Life(t.expires, now)), OffersPerS: float32(offers / float64(len(t.askers))),
+		})
 	}
 }

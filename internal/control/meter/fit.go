@@ -19,11 +19,7 @@ func fit(r *pb.ClientReport) *pb.ClientReport {
 	for proto.Size(r) > MaxClientBytes {
 		switch {
 		case len(r.Offers) > fewestOffers:
-			half := make([]*pb.Offer, len(r.Offers)/2)
-			for i := range half {
-				half[i] = reweigh(r.Offers[2*i], float32(len(r.Offers))/float32(len(half)))
-			}
-			r.Offers = half
+			r.Offers = thin(r.Offers, len(r.Offers)/2)
 		case len(r.Shards) > 0:
 			r.Shards = r.Shards[:len(r.Shards)*3/4]
 		case len(r.Endings) > 0:
@@ -35,9 +31,27 @@ func fit(r *pb.ClientReport) *pb.ClientReport {
 	return r
 }
 
+// thin keeps so many offers, evenly spaced, with the weight of all.
+func thin(offers []*pb.Offer, most int) []*pb.Offer {
+	if len(offers) <= most {
+		return offers
+	}
+	kept := make([]*pb.Offer, most)
+	for i := range kept {
+		kept[i] = reweigh(offers[i*len(offers)/most], float32(len(offers))/float32(most))
+	}
+	return kept
+}
+
 // DrainToSend is Drain, with the clients' part kept within MaxClientBytes.
-func (m *Merger) DrainToSend() *pb.Report {
+func (m *Merger) DrainToSend() *pb.Report { return m.DrainWith(maxOffers) }
+
+// DrainWith is DrainToSend, with at most so many offers.
+func (m *Merger) DrainWith(offers int) *pb.Report {
 	r := m.Drain()
-	fit(r.GetClients())
+	if c := r.GetClients(); c != nil {
+		c.Offers = thin(c.Offers, offers)
+		fit(c)
+	}
 	return r
 }

@@ -19,6 +19,9 @@ type Portion struct {
 	Tokens, Sample float64
 }
 
+// OffersPerSecond is how many a lone service asks its clients for.
+const OffersPerSecond = surveysPerSecond
+
 // Shared names a pool, or else a cap.
 type Shared struct{ Pool, Cap string }
 

@@ -45,11 +45,16 @@ func (a *All) findShared() {
 	}
 }
 
+func sampleOf(services int) float64 { return min(max(fullSamples/float64(services), leastSample), 1) }
+
+// OffersPerSecond is how many each of so many services asks its clients for.
+func OffersPerSecond(services int) float64 { return policy.OffersPerSecond * sampleOf(services) }
+
 // divide gives each service its portion of all that it shares.
 func (a *All) divide(now mono.Time) {
 	tokens := make([]ask, len(a.list))
 	for i, s := range a.list {
-		s.portion.Sample = min(max(fullSamples/float64(len(a.list)), leastSample), 1)
+		s.portion.Sample = sampleOf(len(a.list))
 		if !s.busy {
 			s.rate = s.Rate()
 		}

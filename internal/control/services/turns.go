@@ -17,7 +17,8 @@ const (
 	// maxUnheard is how many reports may wait for one service: two seconds' worth from the most relays. Further ones are lost.
 	maxUnheard = 2048
 	// A service's cost is that of its dearest recent turn. It fades by costFade with each turn, and counts up to mostCost.
-	costFade, leastCost, mostCost = 0.9, time.Millisecond, time.Second
+	// Those under leastCost take turns as equals. A turn costs more for having waited, so the busiest would otherwise wait ever longer.
+	costFade, leastCost, mostCost = 0.7, 100 * time.Millisecond, time.Second
 )
 
 // A Turn is one service's chance to take in its reports and do what is due, such as pricing.
@@ -126,7 +127,7 @@ func (t *Turn) Run(clock func() mono.Time) (cut bool) {
 // reopens reports whether a pool has replicas again. The new prices are for no more than have come, so all clients may have them at once.
 func reopens(old, next *pb.Terms) bool {
 	return slices.ContainsFunc(next.Pools, func(p *pb.PoolTerms) bool {
-		return !p.Reserved && !p.Closed && slices.ContainsFunc(old.GetPools(), func(was *pb.PoolTerms) bool { return was.Name == p.Name && was.Closed && was.Cores == 0 })
+		return !p.Reserved && !p.Closed && slices.ContainsFunc(old.GetPools(), func(was *pb.PoolTerms) bool { return was.Name == p.Name && was.Closed })
 	})
 }
 

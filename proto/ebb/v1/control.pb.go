@@ -2095,7 +2095,7 @@ type RelayGrant struct {
 	TermsPatch *TermsPatch `protobuf:"bytes,43,opt,name=terms_patch,json=termsPatch,proto3" json:"terms_patch,omitempty"`
 	// There was no room for the terms of some services, which have no entry in terms_lives. The relay should ask again at once.
 	MoreTerms bool `protobuf:"varint,44,opt,name=more_terms,json=moreTerms,proto3" json:"more_terms,omitempty"`
-	// The most that the relay should send of any one service's clients' reports, or 0 for no limit.
+	// The most that the relay should send of its clients' reports, or 0 for no limit. One service may have a quarter of it.
 	ReportBytesPerS uint32 `protobuf:"varint,45,opt,name=report_bytes_per_s,json=reportBytesPerS,proto3" json:"report_bytes_per_s,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -2375,9 +2375,11 @@ func (x *TermsPiece) GetCount() uint32 {
 
 // TermsLife is how long a service's clients may hold its terms, counted as the offer's life is.
 type TermsLife struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
-	LifeNs        int64                  `protobuf:"varint,2,opt,name=life_ns,json=lifeNs,proto3" json:"life_ns,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	LifeNs  int64                  `protobuf:"varint,2,opt,name=life_ns,json=lifeNs,proto3" json:"life_ns,omitempty"`
+	// The most of its offers that the relay should pass on, or 0 for no limit.
+	OffersPerS    float32 `protobuf:"fixed32,3,opt,name=offers_per_s,json=offersPerS,proto3" json:"offers_per_s,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2422,6 +2424,13 @@ func (x *TermsLife) GetService() string {
 func (x *TermsLife) GetLifeNs() int64 {
 	if x != nil {
 		return x.LifeNs
+	}
+	return 0
+}
+
+func (x *TermsLife) GetOffersPerS() float32 {
+	if x != nil {
+		return x.OffersPerS
 	}
 	return 0
 }
@@ -3207,10 +3216,12 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"TermsPiece\x12\x16\n" +
 	"\x06fields\x18\x01 \x01(\fR\x06fields\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\rR\x04from\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\rR\x05count\">\n" +
+	"\x05count\x18\x03 \x01(\rR\x05count\"`\n" +
 	"\tTermsLife\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x17\n" +
-	"\alife_ns\x18\x02 \x01(\x03R\x06lifeNs\"\x8e\x01\n" +
+	"\alife_ns\x18\x02 \x01(\x03R\x06lifeNs\x12 \n" +
+	"\foffers_per_s\x18\x03 \x01(\x02R\n" +
+	"offersPerS\"\x8e\x01\n" +
 	"\fServiceTerms\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
