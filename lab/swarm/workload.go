@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -56,6 +57,7 @@ func (s Shape) services() (all []service) {
 		for p := range plans {
 			each.plans = append(each.plans, fmt.Sprint(each.name, "p", p))
 		}
+		slices.Sort(each.plans) // as terms list them
 		all = append(all, each)
 	}
 	return all

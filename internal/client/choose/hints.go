@@ -44,6 +44,11 @@ func (c *Compiled) planIndex(name string, likely int) int {
 		return likely
 	}
 	for i := range c.plans {
+		if c.plans[i].Name == name {
+			return i
+		}
+	}
+	for i := range c.plans {
 		if spelling.Same(c.plans[i].Name, name) {
 			return i
 		}

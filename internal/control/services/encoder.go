@@ -18,9 +18,9 @@ const (
 	manyValues = 256
 	// The unit of value stands until it is off by unitDrift. It only weighs services against each other in dispatchers' queues.
 	unitDrift = 1.5
-	// These are the ratios by which a figure may be off. Exploration may be further under, and a ceiling further over.
+	// These are the ratios by which a figure may be off. Exploration has 3% of a resource, so its drift is little of that. A ceiling may hardly be under.
 	valueDrift, hintDrift, doubtDrift = 1.01, 1.05, 1.05
-	nearDrift, farDrift               = 1.15, 2
+	nearDrift, exploreDrift, farDrift = 1.15, 1.5, 2
 )
 
 // encoder turns one service's terms into what is sent.
@@ -76,7 +76,7 @@ func stands(sent, s *pb.SegmentTerms, unit float64) bool {
 		return value(was.Slope, is.Slope) && value(was.PeerSlope, is.PeerSlope) && value(was.Offset, is.Offset) && value(was.Unhinted, is.Unhinted) &&
 			near(was.TypicalHint, is.TypicalHint, hintDrift, hintDrift) &&
 			near(was.Holdout, is.Holdout, doubtDrift, doubtDrift) && near(float64(was.Dither), float64(is.Dither), doubtDrift, doubtDrift) &&
-			near(was.Explore, is.Explore, nearDrift, farDrift) && near(was.Ceiling, is.Ceiling, farDrift, nearDrift)
+			near(was.Explore, is.Explore, exploreDrift, farDrift) && near(was.Ceiling, is.Ceiling, farDrift, nearDrift)
 	})
 }
 

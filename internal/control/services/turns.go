@@ -127,7 +127,7 @@ func (t *Turn) Run(clock func() mono.Time) (cut bool) {
 // reopens reports whether a pool has replicas again. The new prices are for no more than have come, so all clients may have them at once.
 func reopens(old, next *pb.Terms) bool {
 	return slices.ContainsFunc(next.Pools, func(p *pb.PoolTerms) bool {
-		return !p.Reserved && !p.Closed && slices.ContainsFunc(old.GetPools(), func(was *pb.PoolTerms) bool { return was.Name == p.Name && was.Closed })
+		return !p.Reserved && !p.Closed && slices.ContainsFunc(old.GetPools(), func(was *pb.PoolTerms) bool { return was.Name == p.Name && was.Closed && was.Cores == 0 })
 	})
 }
 
