@@ -65,14 +65,14 @@ func TestRelaysTogetherAdmitNoMoreThanACapThroughRandomFaults(t *testing.T) {
 }
 
 func TestAStopWaitsForPlansThatNoGateSees(t *testing.T) {
-	mixedSeeds(t, 3, func(f *fleet, fail func(string, ...any)) {
+	mixedSeeds(t, 20, func(f *fleet, fail func(string, ...any)) {
 		f.gateWants = 20 // They share the relays' cap, which must have room.
 		r := f.relays[0]
 		confirmation := func() *ebbv1.Confirmation {
 			f.run(time.Second, nil)
 			return f.leader.Confirmation(f.clock(&f.leader.process), nil)
 		}
-		if f.run(4*time.Second, nil); !f.admits(r) {
+		if f.run(8*time.Second, nil); !f.admits(r) { // The gates' earlier demand takes up to 6 s to fade.
 			fail("no plan is admitted")
 		}
 		f.settings.Stopped = true
