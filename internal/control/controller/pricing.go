@@ -14,7 +14,7 @@ import (
 
 const (
 	// A turn that has gone on for overtime gives up its place, so that one which hangs holds up no other.
-	overtime = 500 * time.Millisecond
+	overtime = 200 * time.Millisecond
 	// Curves for advice rest for drawRest times as long as they took, up to longestDrawRest, so they get about a tenth of a core.
 	drawRest, longestDrawRest = 9, 5 * time.Second
 
