@@ -10,6 +10,7 @@ import (
 
 	"github.com/lanternfeed/ebb/gate"
 	"github.com/lanternfeed/ebb/internal/base/bubble"
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/ops/server"
 )
 
@@ -32,6 +33,7 @@ func startReplica(t *testing.T, s *server.Server, slots int) *replica {
 }
 
 func TestANewReplicaHasItsFirstCallAtOnce(t *testing.T) {
+	slowtest.Sweep(t)
 	for _, stay := range []int{0, 1} {
 		bubble.Run(t, fmt.Sprint(stay, " stay"), func(t *testing.T) {
 			s := startServer(t, clusterConfig)
@@ -58,6 +60,7 @@ func TestANewReplicaHasItsFirstCallAtOnce(t *testing.T) {
 }
 
 func TestManyReplicasAtNewAddressesMayWorkAtOnce(t *testing.T) {
+	slowtest.Sweep(t)
 	bubble.Test(t, func(t *testing.T) {
 		const replicas = 400
 		s := startServer(t, clusterConfig)

@@ -60,11 +60,11 @@ func (c *Controller) price(ctx context.Context, t *term) {
 // work takes turns until none is due, or one goes into overtime.
 func (p *pricer) work(ctx context.Context, turn *services.Turn) {
 	for ; turn != nil; turn = p.NextTurn() {
-		late := time.AfterFunc(overtime, func() { p.working.Add(-1) })
+		began, late := mono.Now(), time.AfterFunc(overtime, func() { p.working.Add(-1) })
 		if p.before != nil {
 			p.before(turn.Service())
 		}
-		if turn.Run(mono.Now) {
+		if turn.Run(func() time.Duration { return mono.Now().Sub(began) }) {
 			p.cut.Raise()
 		}
 		if !late.Stop() {

@@ -93,12 +93,9 @@ func (a *All) begin(s *service) *Turn {
 // Service is the name of the one whose turn it is.
 func (t *Turn) Service() string { return t.service.name }
 
-// Run takes the turn, and reports whether its terms are a cut. clock, which may be nil, tells what the turn has cost.
-func (t *Turn) Run(clock func() mono.Time) (cut bool) {
-	if clock == nil {
-		clock = func() mono.Time { return t.at }
-	}
-	a, s, began := t.all, t.service, clock()
+// Run takes the turn, and reports whether its terms are a cut. elapsed, which may be nil, tells what the turn has cost so far.
+func (t *Turn) Run(elapsed func() time.Duration) (cut bool) {
+	a, s := t.all, t.service
 	for _, h := range t.heard {
 		if h.report != nil {
 			s.Report(t.at, h.report)
@@ -112,7 +109,10 @@ func (t *Turn) Run(clock func() mono.Time) (cut bool) {
 		change.Cut = out.Cut || reopens(s.out.Terms, out.Terms)
 		s.encoder.encode(out.Terms, t.several, &change)
 	}
-	took := clock().Sub(began)
+	var took time.Duration
+	if elapsed != nil {
+		took = elapsed()
+	}
 
 	a.mu.Lock()
 	defer a.mu.Unlock()
