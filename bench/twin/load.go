@@ -57,6 +57,7 @@ func (s *site) measure() (string, error) {
 		arms = append(arms, gated)
 	}
 	time.Sleep(2 * time.Second)
+	f.calibrate()
 	f.spell(withExtra, 0, s.Warmup, &tally{})
 	order := rand.New(rand.NewPCG(s.Seed, 0))
 	for round := range uint64(s.For/s.Spell) / uint64(len(arms)) {
@@ -66,6 +67,16 @@ func (s *site) measure() (string, error) {
 		}
 	}
 	return f.summary(), nil
+}
+
+// calibrate shortens the calls until baseline's whole cost, with its HTTP, is the set-up's load.
+func (f *front) calibrate() {
+	if f.work == "spin" {
+		return
+	}
+	var t tally
+	f.spell(control, 0, 2*time.Second, &t)
+	f.StepsPerMilli = int(float64(f.StepsPerMilli) * t.spells[0].used / t.spells[0].ran)
 }
 
 // spell offers Poisson requests of lognormal sizes, which are the same in each arm of a round. It returns once all are answered.
@@ -105,6 +116,7 @@ func (f *front) request(a arm, q request, into *spell) {
 		err  error
 	)
 	baseline := func(ctx context.Context) (struct{}, error) {
+		defer func() { time.Sleep(time.Until(q.due.Add(took + time.Duration(f.sideMillis)*time.Millisecond))) }()
 		defer func() { took = time.Since(q.due) }()
 		if a == control {
 			return f.get(ctx, f.direct, q.host+plainPath, q.size)
@@ -118,6 +130,9 @@ func (f *front) request(a arm, q request, into *spell) {
 		_, err = baseline(context.Background())
 	}
 	whole, unit := time.Since(q.due), float64(f.callMicros)/1e6
+	if f.sideMillis > 0 {
+		whole = took
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	into.baseline, into.reply, into.used = append(into.baseline, took.Seconds()*1e3), append(into.reply, whole.Seconds()*1e3), into.used+q.size*unit

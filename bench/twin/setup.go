@@ -10,7 +10,7 @@ import (
 
 // setup is one contestant, written as field=value,field=value. A field in capitals goes into the environment of the hosts.
 type setup struct {
-	// design is gate (the server links it), twin (ebb twin) or proxy (ebb proxy --baseline).
+	// design is none, gate (the server links it), twin (ebb twin) or proxy (ebb proxy --baseline).
 	design string
 	// work is one of the kinds in work.go.
 	work         string
@@ -22,6 +22,8 @@ type setup struct {
 	load  float64
 	// callMicros is the mean of baseline's calls, and of the extra ones.
 	callMicros int
+	// sideMillis makes each request wait that long for something else too, which gives plans more time. p99 is then that of baseline's call.
+	sideMillis int
 	// place is where the twin runs: see place.go.
 	place string
 	env   []string
@@ -31,7 +33,7 @@ func parseSetup(text string) (s setup, err error) {
 	s = setup{design: "twin", work: "burn", hosts: 1, cores: 4, load: 0.6, callMicros: 4000, place: "same"}
 	fields := map[string]any{
 		"design": &s.design, "work": &s.work, "hosts": &s.hosts, "cores": &s.cores, "threads": &s.threads,
-		"queue": &s.queue, "load": &s.load, "us": &s.callMicros, "place": &s.place,
+		"queue": &s.queue, "load": &s.load, "us": &s.callMicros, "side": &s.sideMillis, "place": &s.place,
 	}
 	for field := range strings.SplitSeq(text, ",") {
 		name, value, _ := strings.Cut(field, "=")

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sort"
 	"strings"
 	"time"
 
@@ -54,9 +55,12 @@ func (k kernel) since(then kernel) kernel {
 func (s *site) readKernel() (k kernel) {
 	for _, pid := range s.pids {
 		threads, _ := procfs.AllThreads(pid)
-		for _, thread := range threads {
+		sort.Sort(threads)
+		for i, thread := range threads {
 			times, _ := thread.Schedstat()
-			k.ran, k.waited = k.ran+float64(times.RunningNanoseconds)/1e9, k.waited+float64(times.WaitingNanoseconds)/1e9
+			if k.ran += float64(times.RunningNanoseconds) / 1e9; i != monitor {
+				k.waited += float64(times.WaitingNanoseconds) / 1e9
+			}
 		}
 	}
 	proc, _ := procfs.NewDefaultFS()
@@ -66,6 +70,9 @@ func (s *site) readKernel() (k kernel) {
 	}
 	return k
 }
+
+// monitor is the place of Go's monitor thread among a process's. No call waits when it does.
+const monitor = 1
 
 // tally is an arm's spells, in the order of their rounds.
 type tally struct{ spells []spell }
@@ -116,6 +123,9 @@ func (f *front) summary() string {
 	var line strings.Builder
 	with := f.tallies[withExtra].sum(rounds)
 	fmt.Fprintf(&line, "share %.1f%%", 100*with.served/with.spare)
+	if f.design != "gate" {
+		fmt.Fprintf(&line, " busy %.0f%%", 100*with.ran/(with.used+with.spare))
+	}
 	if f.Always {
 		fmt.Fprintf(&line, " p99 %.1fms", quantile(with.reply, 0.99))
 	} else {

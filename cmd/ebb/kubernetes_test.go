@@ -54,7 +54,7 @@ func TestManifestsUseRealFlags(t *testing.T) {
 			}
 			object = *cmp.Or(object.Spec.Job, &object)
 			for _, c := range append(object.Spec.Template.Spec.Containers, object.Spec.Template.Spec.Sidecars...) {
-				if c.Name != "ebb" {
+				if c.Name != "ebb" && c.Name != "twin" {
 					continue
 				}
 				checked++
@@ -64,8 +64,8 @@ func TestManifestsUseRealFlags(t *testing.T) {
 			}
 		}
 	}
-	if checked != 8 {
-		t.Errorf("found %d containers, want the three roles, the bootstrap, the prune, the proxy, the front and the agent", checked)
+	if checked != 9 {
+		t.Errorf("found %d containers, want the three roles, the bootstrap, the prune, the proxy, the twin, the front and the agent", checked)
 	}
 }
 
@@ -135,7 +135,7 @@ func TestKubernetesAcceptsTheManifests(t *testing.T) {
 	for _, example := range must(filepath.Glob(manifests + "/*-example.yaml")) {
 		k.do("apply", "--validate=strict", "-f", example)
 	}
-	if said := k.do("get", "statefulsets,poddisruptionbudgets,jobs,deployments,cronjobs", "-o", "name"); len(strings.Fields(said)) != 11 {
+	if said := k.do("get", "statefulsets,poddisruptionbudgets,jobs,deployments,cronjobs", "-o", "name"); len(strings.Fields(said)) != 12 {
 		t.Errorf("the server holds:\n%s", said)
 	}
 }

@@ -26,6 +26,7 @@ type commands struct {
 	ID        idCmd        `cmd:"" group:"Run" help:"Print the cluster's id, or make one for a new cluster."`
 	Import    importCmd    `cmd:"" group:"Run" help:"Move another cluster, or a stopped server's folder, into this cluster, and retire it."`
 	Proxy     proxyCmd     `cmd:"" group:"Run" help:"Be the gate of a model server that cannot be changed."`
+	Twin      twinCmd      `cmd:"" group:"Run" help:"Run a second copy of a server that cannot be changed, on the CPU that baseline leaves."`
 	Agent     agentCmd     `cmd:"" group:"Run" help:"Decide for the processes on this machine that use the Python or Java client."`
 	Front     frontCmd     `cmd:"" group:"Run" help:"Be the client for a front end in any language, on the way to its model server."`
 	Certs     certsCmd     `cmd:"" group:"Run" help:"Make a trial CA and a certificate for each role, or renew them."`
@@ -80,7 +81,7 @@ func run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 		return out.fail(badInput(fmt.Errorf("%w (see --help)", err)))
 	}
 	slog.SetDefault(out.logger())
-	if slices.Contains([]string{"server", "proxy", "front", "agent", "up"}, parsed.Command()) {
+	if slices.Contains([]string{"server", "proxy", "twin <command>", "front", "agent", "up"}, parsed.Command()) {
 		// These outlive the reader of their log. Other commands end quietly in a pipeline, as is usual.
 		signal.Ignore(syscall.SIGPIPE)
 	}

@@ -1,0 +1,91 @@
+package twin
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/base/extra"
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/host/proxy"
+)
+
+// probeTimeout is how much time in which it could run the copy has for a probe.
+const probeTimeout = 2 * time.Second
+
+var (
+	errFrozen  = errors.New("the copy is frozen")
+	errNoCopy  = errors.New("the copy is not running")
+	errTooLong = errors.New("the copy had a core, and gave no answer in time")
+)
+
+// call is one that the copy has been given.
+type call struct {
+	probe bool
+	// left runs down only while the copy could run, so one that gets no CPU is not taken for hung.
+	left   time.Duration
+	hangUp context.CancelCauseFunc
+}
+
+// around implements proxy.Around.
+func (t *Twin) around(ctx context.Context, probe bool, do func(context.Context) error) (err error) {
+	c := &call{probe: probe, left: t.cfg.Proxy.Timeout}
+	if probe {
+		ctx, c.left = context.WithoutCancel(ctx), probeTimeout
+	}
+	ctx, c.hangUp = context.WithCancelCause(ctx)
+	defer c.hangUp(nil)
+	t.update(func() {
+		if job, ok := extra.From(ctx); ok {
+			t.guard.given(job.FinishBy.Sub(mono.Now()))
+		}
+		if t.calls[c] = struct{}{}; t.copy == nil {
+			c.hangUp(errNoCopy)
+		}
+	})
+	if ctx.Err() == nil {
+		err = do(ctx)
+	}
+	if ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
+	t.change(func() {
+		delete(t.calls, c)
+		if t.calledAt = mono.Now(); !probe {
+			t.workedAt = t.calledAt
+		}
+		if err == nil && t.copy != nil {
+			t.copy.listens, t.copy.served = true, t.copy.served || !probe
+		}
+	})
+	if probe && errors.Is(err, errFrozen) {
+		return proxy.ErrUnprobed
+	}
+	return err
+}
+
+// hangUpLocked gives up the calls in hand. A frozen copy would not answer them, and `ebb stop --wait` would wait for that.
+func (t *Twin) hangUpLocked() {
+	cause := errFrozen
+	if t.copy == nil {
+		cause = errNoCopy
+	}
+	for c := range t.calls {
+		c.hangUp(cause)
+	}
+}
+
+// ageCallsLocked charges the calls for a time in which the copy could run. A copy that has hung is killed, since it serves nobody else.
+func (t *Twin) ageCallsLocked(span time.Duration) {
+	for c := range t.calls {
+		// The sidecar is late only when it gets no CPU either.
+		if c.left -= min(span, idleLook); c.left > 0 {
+			continue
+		}
+		delete(t.calls, c)
+		if c.hangUp(errTooLong); !c.probe && t.copy != nil {
+			t.log.Warn("a call has hung, so the copy is killed", "timeout", t.cfg.Proxy.Timeout)
+			t.copy.kill()
+		}
+	}
+}

@@ -1,0 +1,146 @@
+package twin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os/exec"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/base/wait"
+)
+
+// A copy that keeps dying is started after firstRestart, then twice that, up to lastRestart.
+const firstRestart, lastRestart = 250 * time.Millisecond, time.Minute
+
+// serverCopy is one run of the server.
+type serverCopy struct {
+	*family
+	pid int
+	// tethers has one for each of its process groups.
+	tethers map[int]tether
+	frozen  bool
+	// served is set once it has answered a call. Until then it may be loading.
+	served bool
+	// listens is set once it has passed a probe, and vetted once its ports have been checked since.
+	listens, vetted bool
+	// sockets is as of the last check.
+	sockets []string
+}
+
+// tie tethers the process groups that have none yet, and takes back any thread that has left the idle class.
+func (c *serverCopy) tie() (err error) {
+	for pid := range c.processes {
+		group, gone := unix.Getpgid(pid)
+		if _, tied := c.tethers[group]; gone != nil || tied || group == unix.Getpgrp() {
+			continue
+		}
+		t, err := newTether(group)
+		if err != nil {
+			return fmt.Errorf("tying the copy to its sidecar: %w", err)
+		}
+		c.tethers[group] = t
+	}
+	for _, t := range c.threads {
+		if t.policy != unix.SCHED_IDLE {
+			_ = makeIdle(t.id)
+		}
+	}
+	return nil
+}
+
+func (c *serverCopy) setFrozen(frozen bool) {
+	if frozen == c.frozen {
+		return
+	}
+	signal := unix.SIGCONT
+	if c.frozen = frozen; frozen {
+		signal = unix.SIGSTOP
+		// The kernel gives a process's signal to any one thread, which may wait a tick for a core before it stops the others.
+		for _, t := range c.runnable {
+			_ = unix.Tgkill(t.of.pid, t.id, signal)
+		}
+	}
+	for group := range c.tethers {
+		_ = unix.Kill(-group, signal)
+	}
+}
+
+func (c *serverCopy) kill() {
+	for group, t := range c.tethers {
+		t.cut()
+		delete(c.tethers, group)
+	}
+}
+
+// keepCopy has a copy running whenever its place is safe, until ctx ends.
+func (t *Twin) keepCopy(ctx context.Context) {
+	for pause := firstRestart; t.awaitPlace(ctx); pause = min(2*pause, lastRestart) {
+		began := time.Now()
+		err := t.runCopy(ctx)
+		if ctx.Err() != nil {
+			return
+		}
+		if time.Since(began) > lastRestart {
+			pause = firstRestart
+		}
+		t.log.Warn("the copy has ended, and will be started again", "error", err, "in", pause)
+		t.change(func() { t.counts.Restarts++ })
+		wait.Sleep(ctx, pause)
+	}
+}
+
+func (t *Twin) awaitPlace(ctx context.Context) bool {
+	for t.Stats().Held == Misplaced && wait.Sleep(ctx, reviewEvery) {
+	}
+	return ctx.Err() == nil
+}
+
+func (t *Twin) runCopy(ctx context.Context) error {
+	if err := t.checkPortFree(ctx); err != nil {
+		return err
+	}
+	cmd := exec.CommandContext(ctx, t.cfg.Command[0], t.cfg.Command[1:]...)
+	cmd.Stdout, cmd.Stderr = t.cfg.Output, t.cfg.Output
+	// The signal covers the moment before the tether does.
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	members, err := newFamily(cmd.Process.Pid)
+	c := &serverCopy{family: members, pid: cmd.Process.Pid, tethers: map[int]tether{}}
+	if c.look(mono.Now()); err == nil {
+		err = c.tie()
+	}
+	if err != nil {
+		_ = cmd.Process.Kill()
+	} else {
+		t.change(func() { t.copy = c })
+	}
+	err = errors.Join(err, cmd.Wait())
+	t.change(func() {
+		c.kill()
+		c.close()
+		t.copy = nil
+		t.hangUpLocked()
+	})
+	if err == nil {
+		return errors.New("it exited with status 0: the command must keep the server in the foreground")
+	}
+	return err
+}
+
+// checkPortFree keeps extra work from going to baseline's copy, at baseline's priority.
+func (t *Twin) checkPortFree(ctx context.Context) error {
+	conn, err := (&net.Dialer{Timeout: time.Second}).DialContext(ctx, "tcp", t.backend)
+	if err != nil {
+		return nil //nolint:nilerr // Nothing listens there.
+	}
+	_ = conn.Close()
+	return fmt.Errorf("another server listens on %s: give the copy a port of its own", t.backend)
+}

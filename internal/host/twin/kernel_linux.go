@@ -1,0 +1,92 @@
+package twin
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+func makeIdle(thread int) error {
+	return unix.SchedSetAttr(thread, &unix.SchedAttr{Policy: unix.SCHED_IDLE, Nice: 19}, 0)
+}
+
+// stepBack puts this process, and so all that it starts, in the idle class on the given cores, and first in line when memory is short.
+func stepBack(cores *unix.CPUSet) error {
+	// A thread that is being started may have copied its parent's class already, so the list must stand twice.
+	for done, same := []int(nil), 0; same < 2; same++ {
+		for _, id := range threadsOf(os.Getpid()) {
+			if slices.Contains(done, id) {
+				continue
+			}
+			if err := errors.Join(makeIdle(id), unix.SchedSetaffinity(id, cores)); err != nil && !errors.Is(err, unix.ESRCH) {
+				return fmt.Errorf("entering the idle class on baseline's cores: %w", err)
+			}
+			done, same = append(done, id), 0
+		}
+	}
+	return os.WriteFile("/proc/self/oom_score_adj", []byte("1000"), 0)
+}
+
+// tether has the kernel kill a process group when it is closed, as it is however this process ends.
+// It is a pipe, and whichever end is closed first signals the owner of the other.
+type tether [2]int
+
+func newTether(group int) (t tether, err error) {
+	if err := unix.Pipe2(t[:], unix.O_CLOEXEC); err != nil {
+		return t, err
+	}
+	for _, end := range t {
+		for _, set := range [][2]int{{unix.F_SETOWN, -group}, {unix.F_SETSIG, int(unix.SIGKILL)}, {unix.F_SETFL, unix.O_ASYNC}} {
+			if _, err := unix.FcntlInt(uintptr(end), set[0], set[1]); err != nil {
+				t.cut()
+				return t, err
+			}
+		}
+	}
+	return t, nil
+}
+
+func (t tether) cut() { _, _ = unix.Close(t[0]), unix.Close(t[1]) }
+
+// alarm is a timer that is exact, where Go's may be a millisecond late. Its calls are raw, since others would wake Go's monitor thread.
+type alarm struct {
+	file *os.File
+	raw  syscall.RawConn
+}
+
+func newAlarm() (*alarm, error) {
+	fd, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK)
+	if err != nil {
+		return nil, err
+	}
+	file := os.NewFile(uintptr(fd), "alarm")
+	raw, err := file.SyscallConn()
+	return &alarm{file, raw}, err
+}
+
+func (a *alarm) set(after time.Duration) {
+	_ = a.raw.Control(func(fd uintptr) { // It fails only once it is closed.
+		_ = unix.TimerfdSettime(int(fd), 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(max(after, 1)))}, nil)
+	})
+}
+
+// wait returns false once the alarm is closed.
+func (a *alarm) wait() bool {
+	return a.raw.Read(func(fd uintptr) bool {
+		var rings uint64
+		_, _, errno := unix.RawSyscall(unix.SYS_READ, fd, uintptr(unsafe.Pointer(&rings)), unsafe.Sizeof(rings))
+		return errno == 0
+	}) == nil
+}
+
+func ownCore() int {
+	var core uint32
+	_, _, _ = unix.RawSyscall(unix.SYS_GETCPU, uintptr(unsafe.Pointer(&core)), 0, 0)
+	return int(core)
+}

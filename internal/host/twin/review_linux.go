@@ -1,0 +1,103 @@
+package twin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/base/wait"
+)
+
+// reviewEvery is how often the sidecar looks for what seldom changes.
+const reviewEvery = 500 * time.Millisecond
+
+// keepReviewing says when the twin holds back, and why. It fails if baseline ends.
+func (t *Twin) keepReviewing(ctx context.Context) error {
+	var told Reason
+	for {
+		t.mu.Lock()
+		held, misplaced := t.heldLocked(mono.Now()), t.misplaced
+		t.mu.Unlock()
+		switch {
+		case held == told:
+		case held == "":
+			t.log.Info("the twin takes extra work again")
+		case held == Misplaced:
+			t.log.Error("the twin does no extra work", "reason", held, "advice", misplaced)
+		default:
+			t.log.Warn("the twin does no extra work", "reason", held, "advice", advice[held])
+		}
+		if told = held; !wait.Sleep(ctx, reviewEvery) {
+			return nil
+		}
+		if err := errors.Join(t.review(), t.checkPorts()); err != nil {
+			return err
+		}
+	}
+}
+
+// checkPorts fails if a copy that is starting listens on a port of baseline's, as SO_REUSEPORT lets it. It would get some of baseline's calls.
+func (t *Twin) checkPorts() error {
+	t.mu.Lock()
+	c := t.copy
+	if c == nil || c.vetted {
+		t.mu.Unlock()
+		return nil
+	}
+	c.vetted = c.listens
+	own, baseline := slices.Collect(maps.Keys(c.processes)), slices.Collect(maps.Keys(t.baseline.processes))
+	t.mu.Unlock()
+	// The kernel takes milliseconds to list its sockets.
+	had := c.sockets
+	if c.sockets = socketsOf(own...); slices.Equal(had, c.sockets) && !c.vetted {
+		return nil
+	}
+	sockets := listeners()
+	taken := portsOf(sockets, baseline...)
+	for _, port := range portsOf(sockets, own...) {
+		if slices.Contains(taken, port) {
+			return fmt.Errorf("the copy listens on port %d as baseline does, and would get some of its calls: give it ports of its own", port)
+		}
+	}
+	return nil
+}
+
+// review finds both copies' new processes, and checks the twin's place and quota.
+func (t *Twin) review() (err error) {
+	where := placeOf(os.DirFS("/"), t.cfg.Beside)
+	misplaced := where.check()
+	var (
+		limit, period time.Duration
+		throttles     int64
+	)
+	if shared, seen := where.shared(); seen {
+		if tightest, cpus := shared.tightest(); cpus > 0 && cpus < float64(t.affinity.Count()) {
+			limit, period = tightest.limit()
+			throttles = tightest.throttles()
+		}
+	}
+	t.change(func() {
+		now := mono.Now()
+		t.baseline.look(now)
+		t.baseline.adoptChildren(now)
+		if t.baseline.processes[t.cfg.Beside] == nil {
+			err = fmt.Errorf("baseline's process %d has ended", t.cfg.Beside)
+		}
+		if t.copy != nil {
+			t.copy.adoptChildren(now)
+			err = errors.Join(err, t.copy.tie())
+		}
+		if limit != t.quota.limit || period != t.quota.period {
+			t.quota = newQuota(now, limit, period)
+			t.quota.throttles = throttles
+		}
+		t.quota.count(throttles, t.sight.Extra)
+		t.misplaced = misplaced
+	})
+	return err
+}
