@@ -104,7 +104,7 @@ func TestTheLengthOfCallsIsReckonedFromTheClockAlone(t *testing.T) {
 	for _, mean := range []time.Duration{ms, 4 * ms} {
 		var (
 			r             = rand.New(rand.NewPCG(1, 2))
-			p             pace
+			p             Pace
 			used, backlog time.Duration
 			calls         float64
 		)
@@ -116,11 +116,11 @@ func TestTheLengthOfCallsIsReckonedFromTheClockAlone(t *testing.T) {
 			if ran := min(backlog, step); ran > 0 {
 				used, backlog = used+ran, backlog-ran
 			} else { // In the idle class, the sidecar looks only now.
-				p.observe(now, used)
+				p.Observe(now, used)
 			}
 		}
-		if p.calls < calls/1.5 || p.calls > calls*1.5 || math.Abs(p.cores()-0.6) > 0.15 {
-			t.Errorf("calls of %v: %.0f of %.0f were reckoned, on %.2f cores", mean, p.calls, calls, p.cores())
+		if p.calls < calls/1.5 || p.calls > calls*1.5 || math.Abs(p.Cores()-0.6) > 0.15 {
+			t.Errorf("calls of %v: %.0f of %.0f were reckoned, on %.2f cores", mean, p.calls, calls, p.Cores())
 		}
 	}
 }

@@ -65,7 +65,7 @@ func (t *Twin) heldLocked(now mono.Time) Reason {
 		return t.guard.held(now)
 	case t.quota.limit > 0 && t.quota.allowance(now) == 0:
 		return Quota
-	case t.pace.cores() > fullShare*float64(t.cores):
+	case t.pace.Cores() > fullShare*float64(t.cores):
 		return Full
 	}
 	return ""
@@ -81,7 +81,7 @@ func (t *Twin) lookLocked(now mono.Time) {
 	took, couldRun := t.last.took, len(t.baseline.runnable) < t.cores && !t.quota.spent()
 	iv := t.measureLocked(now)
 	t.counts.Harm += iv.harm()
-	t.pace.observe(now, t.baseline.used)
+	t.pace.Observe(now, t.baseline.used)
 	t.guard.observe(now, iv, t.pace.tail(t.cores))
 	t.quota.observe(clocks{now, t.baseline.used, t.sight.Extra + t.last.sidecar})
 	if couldRun {
@@ -95,7 +95,7 @@ func (t *Twin) lookLocked(now mono.Time) {
 // actLocked freezes or thaws the copy, says what the gate is to see, and sets the alarm for the next look.
 func (t *Twin) actLocked(now mono.Time) {
 	barred, spent := t.barredLocked(now), t.quota.spent()
-	t.sight.Baseline, t.sight.Calls = t.baseline.used, int64(t.pace.calls)
+	t.sight.Baseline, t.sight.Calls = t.baseline.used, t.pace.Calls()
 	t.sight.Taken, t.sight.Usable = max(len(t.baseline.runnable), t.cores-t.slots), min(float64(t.slots), t.quota.cores(now))
 	if spent {
 		t.sight.Taken = max(t.sight.Taken, t.cores)

@@ -14,9 +14,9 @@ const (
 	shortestCall, longestCall = 200 * time.Microsecond, 100 * time.Millisecond
 )
 
-// pace reckons how long baseline's calls are from how unevenly it uses the CPU, since none of them is seen.
+// Pace reckons how long baseline's calls are from how unevenly it uses the CPU, since none of them is seen.
 // The dispatcher needs that to know how long baseline may keep a job waiting.
-type pace struct {
+type Pace struct {
 	at   mono.Time
 	used time.Duration
 	// Decaying sums, in seconds.
@@ -25,8 +25,8 @@ type pace struct {
 	call, calls float64
 }
 
-// observe takes baseline's core-time so far.
-func (p *pace) observe(now mono.Time, used time.Duration) {
+// Observe takes baseline's core-time so far.
+func (p *Pace) Observe(now mono.Time, used time.Duration) {
 	if now.Sub(p.at) < paceSpan {
 		return
 	}
@@ -42,11 +42,14 @@ func (p *pace) observe(now mono.Time, used time.Duration) {
 }
 
 // tail is about how long baseline's slowest calls take on this host, with their wait behind others.
-func (p *pace) tail(cores int) time.Duration {
+func (p *Pace) tail(cores int) time.Duration {
 	const meanCalls, leastIdle = 3, 0.05
-	idle := max(float64(cores)-p.cores(), leastIdle)
-	return time.Duration(meanCalls * p.call * (1 + p.cores()/float64(cores)/idle) * float64(time.Second))
+	idle := max(float64(cores)-p.Cores(), leastIdle)
+	return time.Duration(meanCalls * p.call * (1 + p.Cores()/float64(cores)/idle) * float64(time.Second))
 }
 
-// cores is how many baseline has kept busy lately.
-func (p *pace) cores() float64 { return p.busy / max(p.span, 1e-9) }
+// Cores is how many baseline has kept busy lately.
+func (p *Pace) Cores() float64 { return p.busy / max(p.span, 1e-9) }
+
+// Calls is how many baseline is reckoned to have served.
+func (p *Pace) Calls() int64 { return int64(p.calls) }

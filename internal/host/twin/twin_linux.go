@@ -43,7 +43,7 @@ type Twin struct {
 	misplaced          error
 	guard              guard
 	quota              quota
-	pace               pace
+	pace               Pace
 	last               glance
 	sight              sched.Sight
 	counts             Stats
