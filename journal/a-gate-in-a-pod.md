@@ -48,7 +48,7 @@ A machine lists every core of the mask, so a list that lacks one is a view, and 
 | Option | Verdict |
 |---|---|
 | The roundest, as before | 1500m and 2250m had no extra work. Five requests gained cores, unguarded. |
-| The least | Safe, but 51 of 208 requests lost cores under the older formula even with whole and half CPUs preferred. |
+| Whole and half CPUs first, and then the least that allows extra work | 50 of 208 requests lost cores under the older formula. |
 | The Downward API | It is exact, but is an option, and `Cores` is one already. |
 | **The roundest that allows extra work, and where it may be less, the check for neighbors** | **Chosen.** The guess then only sizes the gate, and a measurement protects baseline, as in a pod with no request. |
 

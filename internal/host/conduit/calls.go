@@ -129,8 +129,8 @@ func (c *calls) take(id uint32) call {
 	return c.getLocked(id)
 }
 
-// fail notes the head of an answer that serves nothing. The call stays open for the rest of it.
-func (c *calls) fail(id uint32, outcome ration.Outcome) {
+// judge notes how the backend has ended a call, which stays open until its answer is known to be whole.
+func (c *calls) judge(id uint32, outcome ration.Outcome) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if k, ok := c.open[id]; ok {

@@ -117,6 +117,7 @@ func (c *calls) http1Responses(t *tap) error {
 			err = skipBody(t, h, false, k.Answered)
 		default:
 			err = t.skip(math.MaxUint64, k.Answered) // The body ends with the connection.
+			c.judge(id, OutcomeOf(code, true))
 			k.End()
 		}
 		if err != nil {

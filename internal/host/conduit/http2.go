@@ -103,7 +103,7 @@ func (c *calls) http2Responses(t *tap) error {
 		}
 		if c.headroom != nil {
 			if outcome := failures.read(t, f); outcome != ration.Served {
-				c.fail(f.StreamID, outcome)
+				c.judge(f.StreamID, outcome)
 			}
 		}
 		switch err := skipFrame(t, f, c.get(f.StreamID).Answered); {

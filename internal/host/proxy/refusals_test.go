@@ -227,3 +227,19 @@ func TestABaselineCallIsNeverHeld(t *testing.T) {
 		}
 	}
 }
+
+func TestARefusalThatEndsOnlyWithItsConnectionCounts(t *testing.T) {
+	t.Parallel()
+	s, began := startShared(t, Warmup{}, func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/full" {
+			conn, _, _ := http.NewResponseController(w).Hijack()
+			_, _ = io.WriteString(conn, "HTTP/1.0 503 Service Unavailable\r\n\r\nfull")
+			_ = conn.Close()
+		}
+	}), time.Now()
+	s.headroom.Extra(began)
+	if err := s.get("/full"); err != nil {
+		t.Fatal(err)
+	}
+	eventually(t, "the refusal to count", func() bool { return s.headroom.Shortage(began) == ration.Refuses })
+}
