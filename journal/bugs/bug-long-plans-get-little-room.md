@@ -8,4 +8,4 @@
 
 **What failed:** `bench/patches/room-by-trial.patch` grows the room by trial, up to 20. That case then has 33%. But in `go run -C bench ./holds`, a limit of 14 refuses 16 requests where it refused none, and a pool of 24 with unseen work has 234 times its p99, where it had 1.41 times.
 
-**Test:** `TestAServiceWithNoLimitKeepsItsLongPlans`, expected to fail.
+**Test:** `TestAServiceWithNoLimitKeepsItsLongPlans`, expected to fail. A service that [states its room](../room-for-held-replies.md) keeps those plans.

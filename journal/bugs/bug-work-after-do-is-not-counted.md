@@ -1,6 +1,6 @@
 # Work after a request's last `Do` was not counted
 
-**Open. The fix below was applied and then undone**, and is `bench/patches/work-after-do.patch`. A tester, which is a model, put a limit around `Do` and 200 ms of work after it. About 3% of requests were shed steadily, and 7% after one stall of 0.2 s, against none without the fix. Requests that had left `Do` raised the peak, and their places then went to holds inside `Do`. It also used a context that gin had recycled. Its gain had been shown only in the queueing model. A design to try keeps two peaks: one for requests inside `Do`, and one for those with their rests.
+**[Fixed in another way](../room-for-held-replies.md), where a request's end can be seen. The fix below was applied and then undone**, and is `bench/patches/work-after-do.patch`. A tester, which is a model, put a limit around `Do` and 200 ms of work after it. About 3% of requests were shed steadily, and 7% after one stall of 0.2 s, against none without the fix. Requests that had left `Do` raised the peak, and their places then went to holds inside `Do`. It also used a context that gin had recycled. Its gain had been shown only in the queueing model. A design to try keeps two peaks: one for requests inside `Do`, and one for those with their rests.
 
 **Found by:** A model, while fixing [holds that add up](bug-holds-add-up-across-calls.md).
 

@@ -1,0 +1,58 @@
+# Room for held replies: stated, or measured with the work after `Do`
+
+**Problem.** A held reply keeps its place under whatever limit its service has. 0.5 kept requests inside `Do` under baseline's own peak, and ended a hold for each arrival past that.
+But nearly every service goes on after `Do`, so the reply that makes way frees nothing yet. In the queueing model, 40 ms of such work gave eight threads 1.4 to 2.0 times their p99, and a limit of 24 shed ten times as many requests.
+[One fix was undone](bugs/bug-work-after-do-is-not-counted.md). The same rule also refused holds that were harmless, and a service had no way to say so.
+
+All model figures are of `internal/client/room/roomtest`: 50,000 requests, baselines with a median of 20 ms and a p99 of 80, a plan of 50 ms, and seeds 1 to 3. `go test -v ./internal/client/room` runs seed 1, and `go run -C bench ./holds` the older rivals.
+
+## What was chosen
+
+1. **`MaxHeld`.** A service states its spare places, and holds take that many at most. A place stays taken after its hold for the range of the later work, since that is how far two requests' added times can slide together.
+2. **With none stated, the later work is timed.** In Go, a goroutine waits for the end of the request's context, for one request in each 50 ms. It is given only the channel, since gin reuses contexts. asyncio times the task.
+3. **The room shrinks by a formula, and no request is counted after `Do`.** Places that are taken while a reply does its rest go to new arrivals, whom nothing controls. Spreads add as squares, so with later work of `r` times baseline's, holds may have `√(1+r) − √r` of the places between baseline's mean and its peak, less a margin. Counting those requests was the undone fix's mistake: they raised the peak.
+4. **Later work that varies shortens the cutoff**, by the same law: `choose.BeforeRest`.
+5. **Time counts as a lone worker's loss only while no baseline is in progress.** Before, bursts with no arrivals between them ran into that rule.
+
+## The margin
+
+Each entry is the requests shed, with the plan and without, and the share enhanced, on seed 1. The margin is `k·√(peak·min(r, 1))`.
+
+| Limit; later work | 0.5 | k = 0.5 | k = 1 | k = 1.5 |
+|---|---|---|---|---|
+| 24; 40 ms | 754 and 66; 76% | 82; 10% | 66; 1.4% | 66; 0.5% |
+| 32; 40 ms | 6 and 0; 81% | 1; 13% | 0; 1.9% | 0; 0.6% |
+| 70; 200 ms | 44 and 7; 81% | 7; 1.8% | 7; 0.6% | 7; 0.5% |
+| 26; 5 ms | 122 and 10; 65% | 22; 52% | 14; 43% | 11; 35% |
+| 24; 2 ms | 73 and 10; 65% | 32; 61% | 17; 57% | 13; 53% |
+| None; 0.3 ms | 81% | 81% | 81% | 81% |
+
+Short work wants a wider margin than long, so `√(peak·min(2r, 1))` was shipped. A limit that baseline already reaches can still shed a few more requests in 50,000 where the later work is a few milliseconds.
+
+**The cost is large.** A service whose later work is as long as its baseline keeps 1 to 2% of its plans, where it had 80%, even if it has no limit: the two look alike until a request is refused. With `MaxHeld` it keeps over 90%. The hope that some middle value would be both safe and useful was wrong.
+
+With later work that has baseline's own tail, and holds until 62 ms, p99 was 1.18 to 1.20 times the control's, and is 1.07. A plan of 35 ms is still always served.
+
+## Threads
+
+Nothing shows when a thread of Python's or Java's has finished its request, only when it calls again. That time is its later work and then a wait, so the shortest bounds the work, and Little's law gives the number of threads.
+The room leaves threads for that work, and `z` standard deviations.
+
+| Service | Unseen | z = 2 | z = 3 |
+|---|---|---|---|
+| Eight threads, 20 to 60 ms later: p99 | 1.44 to 2.03 times | 1.03 to 1.04 | 1.00 |
+| Eight threads, later work with a long tail: p99 | 1.26 to 1.40 | The same | 1.25 to 1.36 |
+| A limit of 24 that sheds, 20 to 60 ms later | 683 to 754 shed | The same | The same |
+| 200 threads that only wait their turns: enhanced | 77 to 83% | 73 to 80% | 41 to 58% |
+
+2.5 was shipped. So it protects a pool whose later work is fairly even, and no more: a large idle pool looks just like a busy one. A low quantile in place of the shortest time would, by arithmetic, halve the room of pools with no later work.
+Watching a thread's frames, or the life of its `Result`, was not built: both guess at other software.
+
+## What failed
+
+To win `hit98` back, the margin for work before `Do` was added to the peak's as a square. That raised the model's coverage from 64–76% to 76–81%, but a limit of 18 then shed 25 to 33 requests, against 5 to 10, and 0 to 3 with no plan. It was not shipped.
+
+## Not done
+
+- The front sees no later work, and nor does Go with a context that ends early or never: `TestWorkThatNothingShowsFillsNoWorkers`.
+- With `allow_slower_p99` and no stated room, the search for a limit stays, with its known issues. The peak's rule would end them, and nearly all of such an endpoint's plans too. With a stated room the search is not used.
