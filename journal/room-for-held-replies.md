@@ -48,6 +48,24 @@ The room leaves threads for that work, and `z` standard deviations.
 2.5 was shipped. So it protects a pool whose later work is fairly even, and no more: a large idle pool looks just like a busy one. A low quantile in place of the shortest time would, by arithmetic, halve the room of pools with no later work.
 Watching a thread's frames, or the life of its `Result`, was not built: both guess at other software.
 
+## On real processes
+
+A load generator sent 1,500 requests a second, with plans of 7.5 ms, to 16 slots. b21539d9 and this ran alternately, three times each, on a VM of 32 cores, with 9%, 0.1 to 1.9% and 0.1 to 0.3% of the time stolen. b21539d9 ran twice in each round. p99 was 1.00 times baseline's in every run.
+
+| Enhanced | b21539d9 | None stated | `MaxHeld` of 256 |
+|---|---|---|---|
+| 98% of baselines are cache hits of 3 ms | 80 and 93%; 68 and 76%; 67 and 66% | 89%; 57%; 73% | 95%; 96%; 96% |
+| Bursts of 10 ms in each 100 | 33 to 39% | 36 to 37% | 36 to 37% |
+| In those bursts, `late` or `crowded` | 5 to 16% | 1% at most | None |
+
+**With cache hits and no stated room, the aim of 90% is missed, and nothing has changed.** Holds there double the requests in progress, which is past any peak that baseline shows. A stall raises that peak, which is why noisy runs do better.
+In bursts the room now costs nothing, and the dispatcher refused the rest.
+
+Simulated, with `ebb lab sim NAME --pairs 1 --no-more-pairs --seed 771`, before, after, and with `--max-held 64`: `steady` harvested 0.627, 0.635 and 0.636, `thin-traffic` 0.753, 0.748 and 0.775, and `mass-reclaim` 0.546, 0.541 and 0.530.
+
+A real service at 120 requests a second, with one or two in progress, had 1 to 3% `crowded` with 0.5. The model, with 1.2 in progress, serves 95% of its plans. So room is not what such a service lacks. That was not measured again: the runs on a quiet machine failed to start, and the others lost a third of their time to the hypervisor.
+Nor were later work and callers' timeouts measured on quiet real processes. `internal/client/visit_test.go` runs them through `Do` on virtual time. One noisy run of gunicorn with nine threads and 40 ms of later work took p99 from 242 to 449 ms before, and from 199 to 255 ms after, with 0.7% enhanced.
+
 ## What failed
 
 To win `hit98` back, the margin for work before `Do` was added to the peak's as a square. That raised the model's coverage from 64–76% to 76–81%, but a limit of 18 then shed 25 to 33 requests, against 5 to 10, and 0 to 3 with no plan. It was not shipped.

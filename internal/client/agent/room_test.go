@@ -65,6 +65,26 @@ func TestWorkThatAProcessDoesAfterItsCallsIsPassedOn(t *testing.T) {
 	}
 }
 
+func TestThreadsThatAreLongAwayLeaveNoRoomUnderThePeak(t *testing.T) {
+	const peak = 10
+	a, told := deciding(t, 0)
+	for id := range int64(peak) {
+		a.send(begin(id).duration(time.Hour))
+		<-told
+	}
+	for id := range int64(peak - 2) {
+		a.send(end(id, servedBaseline))
+	}
+	for range peak - 2 {
+		a.skipTo(resultFrame)
+	}
+	a.send(newFrame(doneFrame, peak-1))
+	result := a.skipTo(resultFrame)
+	if _, _, reason := result.int(), result.text(), result.text(); reason != "late" {
+		t.Errorf("the reply is %q", reason)
+	}
+}
+
 func TestRequestsPastTheLimitAreRefusedAtOnceUntilOthersEnd(t *testing.T) {
 	var agent *Agent
 	a, told := deciding(t, 0, func(a *Agent) { agent, a.MaxRequests = a, 1 })

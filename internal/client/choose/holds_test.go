@@ -16,6 +16,17 @@ func TestCallsInARowShareATenthOfACutoff(t *testing.T) {
 	}
 }
 
+func TestLaterWorkThatVariesShortensTheCutoff(t *testing.T) {
+	in, c := request(2, 0, 0), leased(testTerms())
+	whole := c.Decide(begin, &in, 1).Cutoff
+	for spread, shortened := range map[time.Duration]bool{whole / 50: false, whole / 2: true} {
+		in.RestSpread = spread
+		if d := c.Decide(begin, &in, 1); d.Plan == nil || (d.Cutoff < whole) != shortened {
+			t.Errorf("before work that varies by %v, the cutoff is %v of %v", spread, d.Cutoff, whole)
+		}
+	}
+}
+
 func TestACrowdedRequestIsInNeitherArm(t *testing.T) {
 	in := request(2, 0, 0)
 	in.Crowded = 1

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/knownbug"
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/client/room/roomtest"
 )
 
@@ -12,6 +13,7 @@ const longPlan = 300 * time.Millisecond
 
 // No request may be refused. While some are, the test is skipped, and it fails if the bug grows.
 func TestHoldsAreBoundedWhereP99MayRiseToo(t *testing.T) {
+	slowtest.Sweep(t)
 	refused := false
 	for name, s := range map[string]roomtest.Service{
 		"a limit that sheds": {PerSecond: 200, Places: 24, Sheds: true},
@@ -31,6 +33,7 @@ func TestHoldsAreBoundedWhereP99MayRiseToo(t *testing.T) {
 }
 
 func TestCallersThatMeetNoLimitKeepTheirPlansWhereP99MayRise(t *testing.T) {
+	slowtest.Sweep(t)
 	const pause = 5 * time.Millisecond
 	for _, s := range []roomtest.Service{
 		{PerSecond: 5}, {PerSecond: 200}, {PerSecond: 20, Paced: true}, {PerSecond: 200, Paced: true},
@@ -55,12 +58,14 @@ func leastEnhanced(s roomtest.Service) float64 {
 }
 
 func TestAFalseLimitIsDroppedOnceItsCallersComeBackSooner(t *testing.T) {
+	slowtest.Sweep(t)
 	if least := leastEnhanced(roomtest.Service{Callers: 16, Pause: 5 * time.Millisecond, Stagger: 20 * time.Millisecond}); least < 0.93 {
 		t.Errorf("only %.2f of requests were enhanced", least)
 	}
 }
 
 func TestADoubtfulLimitIsSoonTriedAgain(t *testing.T) {
+	slowtest.Sweep(t)
 	const ms = time.Millisecond
 	for _, s := range []roomtest.Service{{Callers: 64, Pause: 20 * ms}, {Callers: 64, Pause: 5 * ms}, {Callers: 16, Pause: 50 * ms}} {
 		if least := leastEnhanced(s); least < 0.93 {
@@ -70,6 +75,7 @@ func TestADoubtfulLimitIsSoonTriedAgain(t *testing.T) {
 }
 
 func TestManyCallersThatPauseAreNeverTakenForALimit(t *testing.T) {
+	slowtest.Sweep(t)
 	knownbug.Shows(t, leastEnhanced(roomtest.Service{Callers: 32, Pause: 20 * time.Millisecond}) < 0.93, "a finding that chance makes twice, or makes look sure, stands")
 }
 
@@ -80,6 +86,7 @@ func TestSingleWorkersDoNotQueueWhereP99MayRise(t *testing.T) {
 
 // It fails outright if a request is shed once the limit has been found and tried again.
 func TestNoRequestIsShedBeforeALimitIsFound(t *testing.T) {
+	slowtest.Sweep(t)
 	const lasts, settled = 45 * time.Minute, 15 * time.Minute
 	refused := false
 	for _, perSecond := range []float64{65, 200} {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/knownbug"
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/client/room"
 	"github.com/lanternfeed/ebb/internal/client/room/roomtest"
 )
@@ -29,6 +30,7 @@ func harmless(t *testing.T, name string, s roomtest.Service, rule func() roomtes
 }
 
 func TestAHoldBeforeOtherWorkIsBoundedToo(t *testing.T) {
+	slowtest.Sweep(t)
 	for name, s := range map[string]roomtest.Service{
 		"eight threads":           {PerSecond: 80, Places: 8, After: 40 * ms, Plan: 50 * ms},
 		"threads and a long plan": {PerSecond: 100, Places: 24, After: 130 * ms, Plan: 150 * ms},
@@ -46,6 +48,7 @@ func TestAHoldBeforeOtherWorkIsBoundedToo(t *testing.T) {
 
 // This is expected to fail: journal/room-for-held-replies.md.
 func TestWorkThatNothingShowsFillsNoWorkers(t *testing.T) {
+	slowtest.Sweep(t)
 	harmed := true
 	for _, s := range []roomtest.Service{
 		{PerSecond: 80, Places: 8, After: 40 * ms},
@@ -62,6 +65,7 @@ func TestWorkThatNothingShowsFillsNoWorkers(t *testing.T) {
 }
 
 func TestThreadsThatComeBackLateAreNotFilled(t *testing.T) {
+	slowtest.Sweep(t)
 	for name, s := range map[string]roomtest.Service{
 		"eight threads":           {PerSecond: 80, Places: 8, After: 40 * ms, Plan: 50 * ms, AfterExactly: true},
 		"whose work varies":       {PerSecond: 80, Places: 8, After: 40 * ms, Plan: 50 * ms},
@@ -74,6 +78,7 @@ func TestThreadsThatComeBackLateAreNotFilled(t *testing.T) {
 }
 
 func TestThreadsThatOnlyWaitForWorkKeepTheirRoom(t *testing.T) {
+	slowtest.Sweep(t)
 	for _, s := range []roomtest.Service{
 		{PerSecond: 200, Places: 1000}, {PerSecond: 200, Places: 32, Prestarted: true}, {PerSecond: 200, Places: 200, Prestarted: true},
 		{PerSecond: 20, Places: 10, Prestarted: true}, {PerSecond: 200, Paced: true, Places: 32, Prestarted: true},
@@ -87,6 +92,7 @@ func TestThreadsThatOnlyWaitForWorkKeepTheirRoom(t *testing.T) {
 }
 
 func TestWritingTheReplyCostsNoRoom(t *testing.T) {
+	slowtest.Sweep(t)
 	s := roomtest.Service{PerSecond: 200, Places: 1000, Plan: 50 * ms, Contexts: true}
 	without := harmless(t, "none", s, newRoom)
 	if s.After = ms / 2; harmless(t, "a little", s, newRoom) < 0.98*without {
@@ -95,6 +101,7 @@ func TestWritingTheReplyCostsNoRoom(t *testing.T) {
 }
 
 func TestAStatedRoomIsUsedAndNeverPassed(t *testing.T) {
+	slowtest.Sweep(t)
 	for name, c := range map[string]struct {
 		roomtest.Service
 		maxHeld       int
@@ -112,6 +119,7 @@ func TestAStatedRoomIsUsedAndNeverPassed(t *testing.T) {
 }
 
 func TestAStatedRoomServesLongPlansAndShedsNothing(t *testing.T) {
+	slowtest.Sweep(t)
 	for _, c := range []struct {
 		roomtest.Service
 		maxHeld       int

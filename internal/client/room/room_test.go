@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/knownbug"
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/client/room"
 	"github.com/lanternfeed/ebb/internal/client/room/roomtest"
 )
@@ -12,6 +13,7 @@ import (
 func newRoom() roomtest.Rule { return new(room.Room) }
 
 func TestHoldsNeitherShedNorQueueRequests(t *testing.T) {
+	slowtest.Sweep(t)
 	const plan = 50 * time.Millisecond
 	for name, c := range map[string]struct {
 		roomtest.Service
