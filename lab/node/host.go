@@ -53,9 +53,12 @@ func (n *node) hostConfig() lanternfeed.HostConfig {
 	if pool == scenario.Opportunistic {
 		cfg.Batch = n.backends.Batch
 	}
-	if n.BehindProxy(n.fleet, n.Host) {
+	switch cfg.Store = cfg.Store || n.fleet.IsUnmodified(n.Host); {
+	case n.BehindProxy(n.fleet, n.Host):
 		cfg.Listen, cfg.Wire = n.backendAddr(), lanternfeed.Wire{GRPC: true}
-	} else if !n.Bare && !cfg.Store {
+	case n.Role == Copy:
+		cfg.Listen, cfg.Wire = n.Addr, lanternfeed.Wire{GRPC: true}
+	case !n.Bare && !cfg.Store:
 		cfg.Gate = n.gateConfig()
 	}
 	return cfg
@@ -64,7 +67,7 @@ func (n *node) hostConfig() lanternfeed.HostConfig {
 func (n *node) runHost(rival Rival) error {
 	cfg := n.hostConfig()
 	collectAfter(hostGarbage)
-	if n.Strategy != "" && rival.Host != nil && !cfg.Store {
+	if n.Strategy != "" && rival.Host != nil && !n.fleet.IsStore(n.Host) {
 		var err error
 		if cfg.Intercept, err = rival.Host(n.serverEnv(cfg.Wire, n.fleet.Hosts[n.Host].Pool)); err != nil {
 			return err
@@ -120,7 +123,7 @@ func (n *node) reportWork(w lanternfeed.ExtraWork) {
 		Request: w.Request, Host: n.Host, Plan: scenario.Plan(w.Plan), Stage: scenario.Stage(w.Stage),
 		Start: n.now() - time.Since(w.Start), CPU: w.CPU, Candidates: w.Candidates, Part: w.Part, Aborted: !w.Finished,
 	}}
-	if !n.BehindProxy(n.fleet, n.Host) {
+	if !n.BehindProxy(n.fleet, n.Host) && n.Role != Copy {
 		r.Payload = n.payload(w.Request, scenario.Plan(w.Plan), w.Bytes, w.Caller, w.Gated)
 	}
 	n.report(r)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/gob"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"runtime"
@@ -16,6 +17,7 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/base/owncpu"
 	"github.com/lanternfeed/ebb/lab/fault"
 	"github.com/lanternfeed/ebb/lab/feed"
 	"github.com/lanternfeed/ebb/lab/raw"
@@ -69,14 +71,24 @@ type node struct {
 	output   *gob.Encoder
 }
 
-func run(rival Rival) error {
+// pipes returns the node's links to the lab.
+func pipes() (io.Reader, io.Writer, error) {
+	if sidecar := os.Getenv(sidecarVar); sidecar != "" {
+		conn, err := net.Dial("unix", sidecar)
+		return conn, conn, err
+	}
 	// A goroutine that blocks in a read keeps its processor until the runtime notices,
 	// up to 20 ms later. Each new condition would freeze a one-core node for that long.
-	if err := syscall.SetNonblock(syscall.Stdin, true); err != nil {
+	err := syscall.SetNonblock(syscall.Stdin, true)
+	return os.NewFile(uintptr(syscall.Stdin), "conditions"), proc.Output, err
+}
+
+func run(rival Rival) error {
+	in, out, err := pipes()
+	if err != nil {
 		return err
 	}
-	in := os.NewFile(uintptr(syscall.Stdin), "conditions")
-	n := &node{input: gob.NewDecoder(in), output: gob.NewEncoder(proc.Output)}
+	n := &node{input: gob.NewDecoder(in), output: gob.NewEncoder(out)}
 	if err := n.input.Decode(&n.Spec); err != nil {
 		return fmt.Errorf("only the lab starts nodes: %w", err)
 	}
@@ -104,6 +116,11 @@ func run(rival Rival) error {
 	switch n.Role {
 	case Host:
 		return n.runHost(rival)
+	case Copy:
+		n.report(Report{CopyPID: os.Getpid()})
+		return n.runHost(Rival{})
+	case Twin:
+		return n.runTwin()
 	case Clients:
 		return n.runClients(rival.Client)
 	case Gateway:
@@ -199,6 +216,10 @@ func (n *node) sample() {
 		metrics.Read(heap)
 		live := heap[0].Value.Uint64()
 		live -= min(live, ballastBytes())
-		n.report(Report{Sample: &raw.NodeSample{At: n.now(), Node: n.Name, HeapBytes: live, Goroutines: runtime.NumGoroutine()}})
+		sample := &raw.NodeSample{At: n.now(), Node: n.Name, HeapBytes: live, Goroutines: runtime.NumGoroutine()}
+		if n.Role == Copy {
+			sample.CPU = owncpu.Used()
+		}
+		n.report(Report{Sample: sample})
 	}
 }

@@ -27,8 +27,10 @@ const (
 	Controller Role = "controller"
 	Relay      Role = "relay"
 	Ledger     Role = "ledger"
-	// Proxy and Neighbor share the cores of a host.
+	// Proxy, Twin and Neighbor share the cores of a host. So does the Copy of it that a twin starts.
 	Proxy    Role = "proxy"
+	Twin     Role = "twin"
+	Copy     Role = "copy"
 	Neighbor Role = "neighbor"
 	// Gateway is a rival's central server.
 	Gateway Role = "gateway"
@@ -98,7 +100,7 @@ type Spec struct {
 	Setup
 	Name string
 	Role Role
-	// Addr is where a server or a process of clients listens.
+	// Addr is where a server, a process of clients or a twin's copy listens.
 	Addr string
 	// Host is the fleet's index of a host, or of the host whose cores the node shares.
 	Host int
@@ -162,7 +164,9 @@ type Condition struct {
 type Report struct {
 	// Ready says that the node can take work.
 	Ready bool
-	// Sample has only what cannot be seen from outside: the heap and goroutines.
+	// CopyPID is the process of a twin's new copy.
+	CopyPID int
+	// Sample has only what cannot be seen from outside: the heap and goroutines, and a copy's CPU.
 	Sample     *raw.NodeSample
 	Request    *raw.Request
 	Calls      []raw.Call

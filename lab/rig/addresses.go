@@ -35,7 +35,7 @@ func (p *ports) give(s *seat) {
 	case node.Generator, node.Proxy, node.Neighbor: // A proxy has its host's address for extra work.
 	case node.Host:
 		s.Addr, s.gate = p.take(), p.take()
-	case node.Clients: // Only its own machine's generator dials it.
+	case node.Clients, node.Twin: // Only its own machine's generator dials the one, and only the twin its copy.
 		s.Addr = (&ports{loopback, p.next}).take()
 		p.next++
 	default:
@@ -64,7 +64,7 @@ func (p *plan) addressMachines() error {
 	for _, s := range p.seats {
 		machines[s.machine].give(s)
 		for _, addr := range s.listens() {
-			if other, taken := owners[addr]; taken && s.Role != node.Clients {
+			if other, taken := owners[addr]; taken && s.Role != node.Clients && s.Role != node.Twin {
 				return fmt.Errorf("machines: numbers %d and %d would both use %s; set their first ports further apart", other, s.machine, addr)
 			}
 			owners[addr] = s.machine

@@ -25,7 +25,7 @@ func (d *director) sharedConditionLocked() node.Condition {
 // conditionLocked adds what is being done to one node.
 func (d *director) conditionLocked(c node.Condition, s *seat) node.Condition {
 	switch s.Role {
-	case node.Host:
+	case node.Host, node.Twin:
 		c.Speed = d.timeline.Speed(&d.fleet.Hosts[s.Host], d.now())
 	case node.Clients:
 		c.Avoid, c.Leave, c.GiveUp = d.avoid, d.dismissed, d.givenUp

@@ -34,7 +34,7 @@ type seat struct {
 	procs int
 	// batches is set on a model server, which does not look at the network while it burns.
 	batches bool
-	// proxy is the seat that shares a model server's fate, if it has one. host is the seat whose cores a proxy or a neighbor shares.
+	// proxy is the proxy or twin that shares a host's fate, if it has one. host is the seat whose cores that or a neighbor shares.
 	proxy, host *seat
 }
 
@@ -143,7 +143,7 @@ func layOut(f *scenario.Fleet, setup *node.Setup, m *Machines) []*seat {
 	return seats
 }
 
-// seatsBeside makes the proxies and the neighbors of hosts. A timed host plays its own neighbor.
+// seatsBeside makes the proxies, the twins and the neighbors of hosts. A timed host plays its own neighbor.
 func seatsBeside(f *scenario.Fleet, setup *node.Setup, hosts []*seat) (seats []*seat) {
 	add := func(host *seat, role node.Role) *seat {
 		s := &seat{Spec: host.Spec, machine: host.machine, host: host}
@@ -154,6 +154,8 @@ func seatsBeside(f *scenario.Fleet, setup *node.Setup, hosts []*seat) (seats []*
 	for _, host := range hosts {
 		if setup.BehindProxy(f, host.Host) {
 			host.proxy = add(host, node.Proxy)
+		} else if setup.HasTwin(f, host.Host) {
+			host.proxy = add(host, node.Twin)
 		}
 		if host.HasNeighbor && !setup.Timed {
 			add(host, node.Neighbor).HasNeighbor = false

@@ -35,6 +35,25 @@ type life struct {
 	conditions chan node.Condition
 	// mayEnd is set once its end would be no surprise.
 	mayEnd atomic.Bool
+	// copy is the process that a twin has started, if any. pausedCopy is set while the lab, and not the twin, has it stopped.
+	copy       atomic.Pointer[proc.Grandchild]
+	pausedCopy *proc.Grandchild
+}
+
+// freeze and thaw are called under the member's lock.
+func (l *life) freeze() {
+	l.Freeze()
+	if c := l.copy.Load(); c != nil && l.pausedCopy == nil && c.Freeze() {
+		l.pausedCopy = c
+	}
+}
+
+func (l *life) thaw() {
+	if l.pausedCopy != nil {
+		l.pausedCopy.Thaw()
+	}
+	l.pausedCopy = nil
+	l.Thaw()
 }
 
 func (m *member) startLocked() error {
@@ -50,7 +69,7 @@ func (m *member) startLocked() error {
 	m.cluster.readers.Go(func() { m.write(l) })
 	m.cluster.readers.Go(func() { m.read(l) })
 	if m.frozen > 0 {
-		l.Freeze()
+		l.freeze()
 	}
 	return nil
 }
@@ -77,9 +96,12 @@ func (m *member) read(l *life) {
 		if reports.Decode(&r) != nil {
 			break
 		}
-		if r.Ready {
+		switch {
+		case r.Ready:
 			close(l.ready)
-		} else {
+		case r.CopyPID != 0:
+			l.copy.Store(proc.FindGrandchild(r.CopyPID))
+		default:
 			m.cluster.recorder.take(&r, l.Process)
 		}
 	}
@@ -127,7 +149,7 @@ func (m *member) freeze() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.frozen++; m.life != nil {
-		m.life.Freeze()
+		m.life.freeze()
 	}
 }
 
@@ -135,7 +157,7 @@ func (m *member) thaw() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.frozen--; m.frozen == 0 && m.dead == 0 && m.life != nil {
-		m.life.Thaw()
+		m.life.thaw()
 	}
 }
 
@@ -147,7 +169,7 @@ func (m *member) die(silent bool) {
 	if m.dead++; !silent {
 		m.killLocked()
 	} else if m.life != nil {
-		m.life.Freeze()
+		m.life.freeze()
 	}
 }
 

@@ -121,6 +121,8 @@ func (o *Options) validate() error {
 	switch {
 	case o.Pairs < 1 || o.Pairs > maxPairs:
 		return fmt.Errorf("pairs: %d is not between 1 and %d", o.Pairs, maxPairs)
+	case o.Timed && !o.Scenario.Service.Yields:
+		return errors.New("service.yields: false needs work that burns: only real cores can be shared with a second copy of the server")
 	case o.Add && o.Overwrite:
 		return errors.New("add keeps the earlier runs and overwrite deletes them: choose one")
 	case o.Null && o.Bare:

@@ -3,7 +3,6 @@ package rig
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -19,9 +18,6 @@ import (
 // It pins the calling process while a run lasts, so calls must not overlap.
 func Run(ctx context.Context, o Options) (*report.Report, error) {
 	o.Pairs = cmp.Or(o.Pairs, defaultPairs)
-	if !o.Scenario.Service.Yields {
-		return nil, BadInput{errors.New("service.yields: false is not built yet")}
-	}
 	first, err := o.prepare()
 	if err != nil {
 		return nil, BadInput{err}

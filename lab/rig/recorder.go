@@ -117,6 +117,8 @@ func (r *recorder) take(report *node.Report, from *proc.Process) {
 		t.roundTrips.Write(report.RoundTrip)
 	case report.Held != nil:
 		t.helds.Write(report.Held)
+	case report.Sample != nil && report.Sample.CPU > 0:
+		t.samples.Write(report.Sample)
 	case report.Sample != nil:
 		if f, err := from.Footprint(); err == nil { // Otherwise it has just died.
 			report.Sample.CPU, report.Sample.RSSBytes, report.Sample.Connections = f.CPU, f.RSSBytes, f.Files

@@ -181,6 +181,11 @@ func (f *Fleet) IsStore(host int) bool {
 	return f.Hosts[host].Pool == Feature && f.Scenario.Service.FeatureHosts != Gated
 }
 
+// IsUnmodified reports whether a host would have a gate, but runs a program that links nothing of Ebb's.
+func (f *Fleet) IsUnmodified(host int) bool {
+	return !f.Scenario.Service.Yields && f.Hosts[host].Pool != Opportunistic && !f.IsStore(host)
+}
+
 // Pool lists the hosts of a pool by index.
 func (f *Fleet) Pool(p Pool) []int { return f.Members[string(p)].Hosts }
 

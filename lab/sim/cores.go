@@ -48,6 +48,7 @@ func newCores(p *process, count int, n *neighbor, speed func() float64) *cores {
 		c.free = append(c.free, core)
 	}
 	c.finish, c.poll = p.newAlarm(c.complete), p.newAlarm(c.read)
+	c.finish.to, c.poll.to = &p.work, &p.work
 	return c
 }
 

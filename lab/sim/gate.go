@@ -27,6 +27,8 @@ type gate struct {
 	leaving bool
 	// batcher is nil unless the gate is a proxy in front of a model server.
 	batcher *batcher
+	// twin is nil unless the host is an unmodified server.
+	twin    *twin
 	squeeze squeeze.Watch
 	// stolen is the cores' count at the last report.
 	stolen   time.Duration
@@ -51,6 +53,10 @@ func startGate(h *host) *gate {
 		cfg.Cores, cfg.KeepFree, cfg.Unsliced = feed.Backends(s).Batch.Slots(h.cores.count), 0, true
 		g.batcher = newBatcher(g, *s.Service.Batch)
 	}
+	if h.cell.fleet.IsUnmodified(h.spec.Index) {
+		g.twin = newTwin(g)
+		cfg.KeepFree, cfg.Unsliced, cfg.Sight = 0, true, g.twin.sight
+	}
 	g.sched = sched.New(h.now, cfg, g, g.meter)
 	g.due = h.newAlarm(func() {
 		if g.now >= g.sched.Next() {
@@ -65,7 +71,7 @@ func startGate(h *host) *gate {
 // thawed tells the scheduler of the long slice that each running job has had, since a gate times them by the wall clock.
 func (g *gate) thawed() {
 	for _, t := range g.cores.running {
-		if t.extra && sched.LongSlice(g.frozen.stopped) {
+		if t.extra && g.twin == nil && sched.LongSlice(g.frozen.stopped) {
 			g.sched.Slice(g.frozen.stopped)
 		}
 	}
@@ -86,7 +92,7 @@ func (g *gate) report() *pb.GateReport {
 	r.Use.Stolen, r.Use.Surplus = r.Use.Total*stolen, r.Use.Total*(1-float64(c.count)/float64(g.sched.Workers()))
 	all := time.Duration(g.now).Seconds() * float64(c.count)
 	reading := squeeze.Reading{At: g.now, All: all, Idle: all - (c.ran + c.stolen).Seconds(), Process: c.ran.Seconds(), Baseline: r.Use.Baseline, Extra: r.Use.Extra}
-	if g.squeeze.Observe(reading) {
+	if g.twin == nil && g.squeeze.Observe(reading) { // A twin's own process runs no baseline.
 		r.Use.Squeezed = r.Use.Total
 	}
 	g.sched.Squeezed(r.Use.Squeezed > 0)
@@ -95,11 +101,18 @@ func (g *gate) report() *pb.GateReport {
 }
 
 func (g *gate) baselineBegins() (quiet bool) {
+	if g.twin != nil {
+		return false
+	}
 	g.loadChanged(g.sched.Load().Begin(g.now))
 	return g.sched.Quiet()
 }
 
 func (g *gate) baselineEnds(took time.Duration, quiet bool) {
+	if g.twin != nil {
+		g.twin.baselineEnds()
+		return
+	}
 	g.meter.Baseline(took, quiet)
 	g.loadChanged(g.sched.Load().End(g.now))
 }
@@ -191,6 +204,8 @@ func (g *gate) Run(k sched.Key, m *pb.Job) {
 		}
 	}
 	switch {
+	case g.twin != nil:
+		g.twin.add(j)
 	case g.batcher == nil:
 		g.cores.start(&j.task)
 	case j.misreply == scenario.InstantError:
@@ -203,8 +218,8 @@ func (g *gate) Run(k sched.Key, m *pb.Job) {
 func (g *gate) Pause(k sched.Key) { g.cores.stop(&g.jobs[k].task) }
 
 func (g *gate) Abort(k sched.Key) {
-	if g.batcher != nil {
-		return // It keeps its slot until the model server answers.
+	if g.batcher != nil || g.twin != nil {
+		return // It keeps its slot until the server answers.
 	}
 	j := g.jobs[k]
 	g.cores.stop(&j.task)

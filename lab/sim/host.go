@@ -105,13 +105,16 @@ func (h *host) serve(c *call) {
 		c.quiet = h.gate.baselineBegins()
 	}
 	if h.calls = append(h.calls, c); len(h.calls) <= h.cores.count {
+		if h.sidecar != nil {
+			h.sidecar.share()
+		}
 		h.run(c)
 	}
 }
 
-// run gives a call its core. One whose caller has given up needs next to none of it, but on a store.
+// run gives a call its core. One whose caller has given up needs next to none of it, but on a store or an unmodified server.
 func (h *host) run(c *call) {
-	if h.gate != nil && c.request.over {
+	if h.gate != nil && h.sidecar == nil && c.request.over {
 		c.left = float64(time.Microsecond)
 	}
 	c.startedAt = h.now

@@ -112,12 +112,13 @@ func (l *loop) runUntil(end mono.Time) {
 // when nothing is due any more, so its owner checks, and sets it again.
 type alarm struct {
 	proc *process
+	to   *port
 	due  mono.Time
 	ring func()
 }
 
 func (p *process) newAlarm(wake func()) *alarm {
-	a := &alarm{proc: p, due: never}
+	a := &alarm{proc: p, to: &p.self, due: never}
 	a.ring = func() {
 		if a.due <= p.now {
 			a.due = never
@@ -130,7 +131,7 @@ func (p *process) newAlarm(wake func()) *alarm {
 func (a *alarm) set(t mono.Time) {
 	if t < a.due {
 		a.due = t
-		a.proc.push(event{at: t, to: &a.proc.self, do: a.ring})
+		a.proc.push(event{at: t, to: a.to, do: a.ring})
 	}
 }
 

@@ -35,6 +35,12 @@ const (
 	// hostTimerLate and clientTimerLate are how late timers fire.
 	hostTimerLate   = 100 * time.Microsecond
 	clientTimerLate = 300 * time.Microsecond
+	// A twin looks at both copies this often while its own has a call, for a second after that, and otherwise.
+	twinBusyLook, twinReadyLook, twinIdleLook = 4 * time.Millisecond, 8 * time.Millisecond, 25 * time.Millisecond
+	// twinLooks is the share of the copy's time that those looks take.
+	twinLooks = 0.02
+	// twinFull is the share of its cores at which a twin takes baseline to leave nothing.
+	twinFull = 0.9
 	// bootTakes is how long a process takes to start.
 	bootTakes = 50 * time.Millisecond
 )

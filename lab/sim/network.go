@@ -168,7 +168,7 @@ func (s *socket) send(do func()) {
 	if s.closed {
 		return
 	}
-	if s.proc.cores != nil {
+	if s.proc.cores != nil && s.proc.sidecar == nil {
 		s.proc.cores.charge()
 	}
 	s.transmit(&s.peer.port, do)

@@ -37,10 +37,13 @@ type node struct {
 type process struct {
 	*node
 	self    port // for its own timers
+	work    port // for those of its cores
 	mail    port // for messages that come over no socket
 	sockets []*socket
 	// cores, on a host, pays for its messages.
 	cores *cores
+	// sidecar, if set, takes all but the work and the mail.
+	sidecar *twin
 	// idle, if set, reports whether a graceful stop has nothing left to wait for.
 	idle func() bool
 	// onDeath runs when the process dies, and onReset when its callers learn so.
@@ -69,6 +72,8 @@ func (p *port) deliver(do func()) {
 	case p.closed || proc == nil || proc.dead:
 	case proc.frozen.depth > 0:
 		proc.backlog = append(proc.backlog, pending{p, do})
+	case proc.sidecar != nil && p != &proc.work && p != &proc.mail:
+		proc.sidecar.deliver(pending{p, do})
 	case !p.wire:
 		do()
 	case proc.cores != nil:
@@ -81,7 +86,7 @@ func (p *port) deliver(do func()) {
 
 func (n *node) start() {
 	p := &process{node: n}
-	p.self, p.mail = port{proc: p}, port{proc: p, wire: true}
+	p.self, p.work, p.mail = port{proc: p}, port{proc: p}, port{proc: p, wire: true}
 	n.proc, n.avoided = p, false
 	n.boot(p)
 }

@@ -38,9 +38,6 @@ func newWorld(o *Options, pair int, arm raw.Arm, triggered scenario.Triggered) (
 	if err != nil {
 		return nil, err
 	}
-	if !o.Scenario.Service.Yields {
-		return nil, errors.New("service.yields: false is not built yet")
-	}
 	w := &world{Options: o, now: origin.Add(-settle)}
 	w.run = raw.Run{
 		Pair: pair, Arm: arm, Mode: raw.Simulated, Null: o.Null && arm == raw.Treated, Seed: seed, Shape: fleet.Shape,

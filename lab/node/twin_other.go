@@ -1,0 +1,7 @@
+//go:build !linux
+
+package node
+
+import "errors"
+
+func (*node) runTwin() error { return errors.ErrUnsupported }
