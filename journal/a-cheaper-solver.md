@@ -31,7 +31,7 @@ Together with [the quicker start of replicas](new-replicas-at-once.md), they rai
 
 ## What stands in the way
 
-The search is now about a quarter of a step, and a step is 15 to 20 times the limit. The rest is flat:
+The search is now about a fifth of a step, and a step is 15 to 20 times the limit. The rest is flat:
 
 | Part of a step, with 16 plans | Share |
 |---|---|

@@ -29,7 +29,7 @@ Advice works on a copy of the market, on a goroutine of its own, and rests for n
 | Turns alone | Under 5%, but a lease fell to 0.2 s | 100% busy |
 | With [the cheaper solver](a-cheaper-solver.md), while half of the machine's time was stolen | Under 5% | 50 to 70% |
 
-With one service of 8 plans, and 20 busy loops on the controller's core, turns alone still left 14% of one window with no lease. With the cheaper solver no lease fell under 1.6 s. These are single runs.
+With one service of 8 plans, and 20 busy loops on the controller's core, turns alone still left 14% of one window with no lease. With the cheaper solver no lease fell under 1.6 s. These are single runs, and in those with the cheaper solver the gates refused the plans' calls, for want of a new setting.
 `go test ./internal/e2e -run Pricing` hangs and slows turns on virtual time.
 
 ## What went wrong

@@ -22,8 +22,7 @@ On virtual time, with the real server, gates and SDK, where a write and a round 
 
 | From a replica's start to its first call, eight times each | Before | After |
 |---|---|---|
-| The pool was empty | 0.48 to 1.06 s | 31 to 51 ms |
-| Another replica stayed | 0.51 to 1.23 s | 31 to 51 ms |
+| In a pool that was empty, and in one that was not | 0.48 to 1.23 s | 31 to 51 ms |
 | Of 400 at new addresses, those that may work after 0.15 s | None | All |
 
 Some took 0.3 to 0.65 s. That is about the length of a quiet period in that test, which I take to be the cause, so the test goes by the median.
