@@ -5,6 +5,10 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 )
 
 // wideWorld has 16 plans on 4 pools and 4 caps, with too little of each, and 128 segments, of which some have a max_coverage.
@@ -65,5 +69,24 @@ func BenchmarkPricing(b *testing.B) {
 			b.ReportMetric(millis(spent)/float64(steps), "ms/step")
 			b.ReportMetric(0, "ns/op")
 		})
+	}
+}
+
+// Status and explanations are worked out between turns, at times that differ from run to run.
+func TestStatusAndExplanationsChangeNoPrice(t *testing.T) {
+	slowtest.Sweep(t)
+	const text = twoLevers + "  trial: {uses: {spot: 5ms}, mode: dark}\n  idea: {uses: {spot: 7ms}, mode: shadow}\nsegments: {rich: {max_coverage: 30%}}\n"
+	quiet, asked := newWorld(t, text), newWorld(t, text)
+	for range 6 {
+		quiet.run(second)
+		asked.run(second)
+		if !proto.Equal(quiet.out.Terms, asked.out.Terms) {
+			t.Fatalf("the terms are\n%v\nand not\n%v", asked.out.Terms, quiet.out.Terms)
+		}
+		for _, p := range asked.brain.Status(asked.now).Plans {
+			if _, err := asked.brain.Explain(asked.now, p.Name); err != nil {
+				t.Fatal(err)
+			}
+		}
 	}
 }
