@@ -60,7 +60,7 @@ type Node struct {
 	scans     atomic.Int64        // In progress.
 	taught    atomic.Uint64       // How many batches have come with a key.
 	doubted   atomic.Uint64       // The history in which this process has doubted the gains; see doubtIfDue.
-	resuming  sync.RWMutex        // Keeps live rows out while a backup's estimators take the place of young ones.
+	resuming  *semaphore.Weighted // Keeps live rows out while a backup's estimators take the place of young ones.
 	versions  versions
 	upkeep    upkeep
 
@@ -93,6 +93,7 @@ func Open(cfg Config) (*Node, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	n := &Node{
 		cfg: cfg, group: group, machine: m, reading: semaphore.NewWeighted(maxReading), reporting: semaphore.NewWeighted(maxReports),
+		resuming:  semaphore.NewWeighted(resumingWhole),
 		startWall: cfg.WallClock(), startMono: mono.Now(), stop: stop, upkeep: upkeep{dooming: semaphore.NewWeighted(doomingWhole)},
 	}
 	n.disk = newDiskWatch(n, peers)

@@ -5,9 +5,11 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"math"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/grpc/status"
 
 	"github.com/lanternfeed/ebb/internal/value/ledger/block"
 	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
@@ -74,8 +76,13 @@ func (s service) forgetStart(ctx context.Context) error {
 	return err
 }
 
+// resumingWhole is what a restore takes of Node.resuming. A batch of live rows takes 1.
+const resumingWhole = math.MaxInt32
+
 func (s service) appendLive(ctx context.Context, rows *block.Block) ([]verdict, error) {
-	s.resuming.RLock()
-	defer s.resuming.RUnlock()
+	if err := s.resuming.Acquire(ctx, 1); err != nil {
+		return nil, status.FromContextError(err).Err()
+	}
+	defer s.resuming.Release(1)
 	return s.propose(ctx, rows.AppendTo(commandAppend.with(uint64(s.steady().UnixNano()), nil)))
 }

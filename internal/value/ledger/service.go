@@ -270,8 +270,10 @@ func (s service) restoreEnd(ctx context.Context, end *ebbv1.ScanEnd) (*ebbv1.Res
 		return nil, err
 	} else if yields {
 		defer func() { _, _ = s.appendLive(ctx, new(block.Block)) }() // It is live again, by this or by its next row.
-		s.resuming.Lock()
-		defer s.resuming.Unlock()
+		if err := s.resuming.Acquire(ctx, resumingWhole); err != nil {
+			return nil, status.FromContextError(err).Err()
+		}
+		defer s.resuming.Release(resumingWhole)
 		if err := s.forgetStart(ctx); err != nil {
 			return nil, err
 		}

@@ -28,7 +28,7 @@ type sweeper struct {
 	node *Node
 	due  wait.Signal
 
-	sweeping sync.Mutex
+	sweeping wait.Turn
 
 	mu     sync.Mutex
 	debris []debris // In the order of the steps.

@@ -44,7 +44,7 @@ func (u *upkeep) of(g grain) *tallying {
 }
 
 type tallying struct {
-	mu     sync.Mutex // Held for a round of tallying.
+	mu     wait.Turn // Held for a round of tallying.
 	levels uplift.Levels
 
 	done meta // As of when tallyNew, which alone uses it, last caught up.
