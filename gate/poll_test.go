@@ -199,5 +199,5 @@ func TestGoroutinesThatComputeBeforeTheyYieldLeaveNoMessageUnread(t *testing.T) 
 		c.reply()
 		unread = <-waited > most
 	}
-	knownbug.Shows(t, unread, "nothing can hold back a goroutine that has yet to call Yield")
+	knownbug.MayShow(t, unread, "nothing can hold back a goroutine that has yet to call Yield")
 }

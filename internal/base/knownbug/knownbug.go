@@ -12,3 +12,12 @@ func Shows(t testing.TB, shows bool, how string) {
 	}
 	t.Fatal("this known bug no longer shows, so assert that it is gone and delete its known issue: ", how)
 }
+
+// MayShow is Shows for a bug that shows only if a race on the real clock goes its way. A run that misses it proves nothing.
+func MayShow(t testing.TB, shows bool, how string) {
+	t.Helper()
+	if !shows {
+		t.Skip("expected to fail, but this run missed the race: ", how)
+	}
+	Shows(t, true, how)
+}

@@ -30,7 +30,7 @@ func projectTests(t *testing.T, project fs.FS) map[string]bool {
 		starts := append(testStart.FindAllStringSubmatchIndex(source, -1), []int{len(source)})
 		for i, at := range starts[:len(starts)-1] {
 			test, body := string(testStart.ExpandString(nil, "$1$2$3", source, at)), source[at[0]:starts[i+1][0]]
-			tests[test] = tests[test] || strings.Contains(body, "knownbug.Shows(") || strings.HasPrefix(body, "@pytest.mark.xfail")
+			tests[test] = tests[test] || strings.Contains(body, "knownbug.Shows(") || strings.Contains(body, "knownbug.MayShow(") || strings.HasPrefix(body, "@pytest.mark.xfail")
 		}
 		return nil
 	})

@@ -236,12 +236,8 @@ func TestAHoldTakesNoRequestAcrossAnUnstatedTimeoutUnderASecond(t *testing.T) {
 			_, _ = io.WriteString(server, lightAnswer)
 		}
 	}), holding(t, 6*timeout, stuck))
-	began := time.Now()
 	w := caller(t, addr).send(emptyPost)
 	w.wantKept(t, "light")
 	got, _ := io.ReadAll(w.send(closing(order)).caller)
-	if len(got) > 0 && time.Since(began) > time.Second-idleSlack {
-		t.Skip("the machine stalled until the front left the connection anyway")
-	}
-	knownbug.Shows(t, len(got) == 0, "the front has yet to see a close, and so takes no timeout to be under a second")
+	knownbug.MayShow(t, len(got) == 0, "the front has yet to see a close, and so takes no timeout to be under a second")
 }

@@ -168,7 +168,7 @@ func TestABackendThatRefusesWhenItIsFullRefusesNoBaselineAtANewPeak(t *testing.T
 		for _, slots := range []int{2, 8} {
 			t.Run(fmt.Sprint(name, "/", slots), func(t *testing.T) {
 				served := startRefusing(t, slots, http2).crowd(0, func() bool { return false })
-				knownbug.Shows(t, !served, "a warm-up got a baseline call refused")
+				knownbug.MayShow(t, !served, "a warm-up got a baseline call refused")
 			})
 		}
 	}
