@@ -92,7 +92,7 @@ func (p *pair) readReplies(rows raw.Rows[raw.Request], arm raw.Arm) (*replies, e
 			foreign.note("request %d at %v, which took %v", row.ID, row.Scheduled, row.Latency)
 			return
 		}
-		r := reply{seen: true, answered: row.Latency <= timeout, took: never, plan: row.Plan, sentLate: row.SendLag > lagLimit, pickedLate: row.PickupLag > lagLimit && !(row.Paused && paused)}
+		r := reply{seen: true, answered: row.Latency <= timeout, took: never, plan: row.Plan, sentLate: row.SendLag > lagLimit, pickedLate: row.PickupLag > lagLimit && (!row.Paused || !paused)}
 		r.diverted = int32(row.Diverted)
 		if keepHosts && row.Hosts != "" {
 			rs.hosts[i] = raw.Hosts(strings.Clone(row.Hosts.String()))
