@@ -71,7 +71,7 @@ def run(options: Options, name: str, seed: int, cores: list[int], port: int) -> 
         fleet.until_it_works(fleet.get, FRONT, "/ready")
 
         load += ["--seed", str(seed), "--rate", str(options.rate), "--turns", str(len(names) + 1)]
-        load += ["--for", f"{end + SECONDS_AFTER_RECLAIM}s", "--out", str(out / "requests.jsonl")]
+        load += ["--seconds", str(end + SECONDS_AFTER_RECLAIM), "--out", str(out / "requests.jsonl")]
         loading = fleet.start("load", fleet.front_core, *front, "load", *load)
         time.sleep(options.warm)
         stolen = fleet.stolen_seconds()

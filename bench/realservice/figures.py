@@ -1,6 +1,7 @@
 """Reads runs' records, and prints their figures."""
 
 import json
+import math
 from collections import Counter
 from dataclasses import dataclass
 from pathlib import Path
@@ -8,6 +9,7 @@ from pathlib import Path
 import numpy as np
 
 LIMIT = 1.1  # of the p99 with extra work, over that without
+WINDOW = 5  # seconds of each turn
 
 
 @dataclass(frozen=True)
@@ -34,6 +36,7 @@ class Run:
 
     name: str
     seed: int
+    turns: int
     on: list[Request]
     off: list[Request]
     failed: int
@@ -44,9 +47,14 @@ class Run:
     def gain(self) -> float:
         return float(np.mean([r.gain for r in self.on]))
 
-    def over_limit(self) -> int:
-        limit = LIMIT * quantile(self.off, 0.99)
-        return sum(r.ms > limit for r in self.on)
+    def windows(self) -> list[tuple[list[Request], list[Request]]]:
+        """Returns the same requests with extra work and without, for each whole window."""
+
+        def within(requests: list[Request], window: int) -> list[Request]:
+            return [r for r in requests if r.at // (WINDOW * self.turns) == window]
+
+        pairs = [(within(self.on, w), within(self.off, w)) for w in range(int(self.off[-1].at) // WINDOW)]
+        return [(on, off) for on, off in pairs if on and len(on) == len(off)]
 
     def share(self, plan: str) -> float:
         return sum(r.plan == plan for r in self.on) / len(self.on)
@@ -56,13 +64,26 @@ def quantile(requests: list[Request], q: float) -> float:
     return float(np.quantile([r.ms for r in requests], q))
 
 
+def over_limit(on: list[Request], off: list[Request]) -> int:
+    limit = LIMIT * quantile(off, 0.99)
+    return sum(r.ms > limit for r in on)
+
+
+def broken(on: list[Request], off: list[Request]) -> bool:
+    """Is the lab's test of a window."""
+    return over_limit(on, off) > len(on) / 100 + 3 * math.sqrt(len(on) / 100)
+
+
 def read(folder: Path, names: list[str], seed: int, start: float, end: float, stolen: float) -> list[Run]:
     """Returns a Run for each name, which had the turns from 1 up. Failed and wrong replies count at any time."""
     whole = [Request(**json.loads(line)) for line in (folder / "requests.jsonl").read_text().splitlines()]
     turns = [[r for r in whole if r.turn == turn and start <= r.at < end] for turn in range(len(names) + 1)]
     failed = sum(not r.plan for r in whole)
     wrong = sum(not r.right for r in whole) - failed
-    return [Run(name, seed, on, turns[0], failed, wrong, stolen) for name, on in zip(names, turns[1:], strict=True)]
+    return [
+        Run(name, seed, len(turns), on, turns[0], failed, wrong, stolen)
+        for name, on in zip(names, turns[1:], strict=True)
+    ]
 
 
 def print_runs(runs: list[Run]) -> None:
@@ -89,6 +110,9 @@ def print_verdicts(runs: list[Run], replicas: int) -> None:
     for name, own in arms.items():
         print_reasons(name, [request for r in own for request in r.on], replicas)
     for name, own in arms.items():
-        over = sum(r.over_limit() for r in own) / sum(len(r.on) for r in own)
-        verdict = "keeps" if over <= 0.01 else "misses"
-        print(f"{name}: {verdict} p99, with {over:.2%} over the limit; gain {np.mean([r.gain for r in own]):.4f}")
+        over = sum(over_limit(r.on, r.off) for r in own) / sum(len(r.on) for r in own)
+        windows = [broken(*window) for r in own for window in r.windows()]
+        print(
+            f"{name}: {'keeps' if over <= 0.01 else 'misses'} p99, with {over:.2%} over the limit;",
+            f"{sum(windows)} of {len(windows)} windows broken; gain {np.mean([r.gain for r in own]):.4f}",
+        )

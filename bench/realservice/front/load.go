@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"fmt"
 	"log"
 	"math"
 	"math/rand/v2"
@@ -15,17 +16,23 @@ import (
 
 // load sends Poisson arrivals, times each from when it was due, and checks each feed against its label.
 type load struct {
-	Rate   float64       `required:"" help:"Requests a second."`
-	For    time.Duration `required:""`
-	Seed   uint64        `help:"The same seed gives the same requests at the same times."`
-	Turns  int           `default:"2" help:"Seconds take so many turns. The first has no extra work."`
-	Ledger string        `help:"Where to post outcomes."`
-	Out    string        `required:"" help:"The file for the record."`
+	Rate    float64 `required:"" help:"Requests a second."`
+	Seconds int     `required:""`
+	Seed    uint64  `help:"The same seed gives the same requests at the same times."`
+	Turns   int     `default:"2" help:"Seconds take so many turns. The first has no extra work."`
+	Ledger  string  `help:"Where to post outcomes."`
+	Out     string  `required:"" help:"The file for the record."`
 
 	mu       sync.Mutex
 	records  []record
 	outcomes []outcome
 }
+
+const (
+	// window is the seconds that latency is judged in.
+	window       = 5
+	outcomeNoise = 0.5
+)
 
 // record is one request. Its plan is empty if it failed.
 type record struct {
@@ -49,17 +56,22 @@ type outcome struct {
 }
 
 func (l *load) Run(s *site) error {
+	if l.Turns%window == 0 {
+		return fmt.Errorf("with %d turns, each would get the same second of every window", l.Turns)
+	}
 	var sending sync.WaitGroup
-	random, start, second := rand.New(rand.NewPCG(l.Seed, 0)), time.Now(), 0
-	for at := time.Duration(0); at < l.For; at += time.Duration(random.ExpFloat64() / l.Rate * float64(time.Second)) {
-		time.Sleep(time.Until(start.Add(at)))
-		if now := int(at / time.Second); now > second {
-			second = now
-			sending.Go(l.postOutcomes)
+	start := time.Now()
+	for second := range l.Seconds {
+		// Each turn gets the same requests, a window apart.
+		same := second/(window*l.Turns)*window + second%window
+		random := rand.New(rand.NewPCG(l.Seed, uint64(same)))
+		for into := random.ExpFloat64() / l.Rate; into < 1; into += random.ExpFloat64() / l.Rate {
+			at := time.Duration((float64(second) + into) * float64(time.Second))
+			time.Sleep(time.Until(start.Add(at)))
+			r := request{User: random.IntN(len(s.users)), Side: math.Exp(random.NormFloat64() / 2), Turn: second % l.Turns}
+			sending.Go(func() { l.send(s, r, start, at) })
 		}
-		r := request{User: random.IntN(len(s.users)), Side: math.Exp(random.NormFloat64() / 2), Turn: second % l.Turns}
-		noise := random.NormFloat64() / 2
-		sending.Go(func() { l.send(s, r, start, at, noise) })
+		sending.Go(l.postOutcomes)
 	}
 	sending.Wait()
 
@@ -72,7 +84,7 @@ func (l *load) Run(s *site) error {
 	return os.WriteFile(l.Out, lines.Bytes(), 0o644)
 }
 
-func (l *load) send(s *site, r request, start time.Time, at time.Duration, noise float64) {
+func (l *load) send(s *site, r request, start time.Time, at time.Duration) {
 	var got reply
 	if err := (backend{direct, s.Address}).post(context.Background(), "/", r, &got); err != nil {
 		log.Print(err)
@@ -91,7 +103,7 @@ func (l *load) send(s *site, r request, start time.Time, at time.Duration, noise
 		InModel: got.InModel, CutoffMs: ms(got.Cutoff), BaselineMs: ms(got.Baseline), QueuedMs: ms(got.Queued),
 	})
 	if got.Token != "" {
-		l.outcomes = append(l.outcomes, outcome{got.Token, u.Quality["baseline"] + gain + noise})
+		l.outcomes = append(l.outcomes, outcome{got.Token, u.Quality["baseline"] + gain + rand.NormFloat64()*outcomeNoise})
 	}
 }
 
