@@ -1,6 +1,7 @@
 package place
 
 import (
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -15,27 +16,30 @@ const (
 	// Congestion is no lone pause if it meets two orders in a row, or a gap of over lastingGap. The gap then doubles, and is at
 	// least gapPerExcess times the congestion, since each of many thin clients hears too seldom for doubling to keep up.
 	lastingGap, gapPerExcess = 4 * firstGap, 32
-	// An order that met none leaves gapKept of the gap. It ends under leastGap.
-	gapKept, leastGap = 0.875, 100 * time.Microsecond
+	// An order that met none halves the gap for each gapHalves since the last, but leaves from leastKept to mostKept of it. It ends under leastGap.
+	gapHalves, leastGap = 500 * time.Millisecond, 100 * time.Microsecond
+	leastKept, mostKept = 0.6, 0.875
 )
 
 // backoff spaces out the plans on a line that its dispatcher calls congested. The governor's reports and cuts
 // wait in the same queues as plans' calls, and a full queue also makes clients leave their cell's dispatcher.
 // Only admits is safe for concurrent use. The zero value holds nothing back.
 type backoff struct {
-	gap, next   atomic.Int64 // a time.Duration and a mono.Time
-	congestedAt mono.Time
-	lasting     bool // No order has been quick since then.
+	gap, next            atomic.Int64 // a time.Duration and a mono.Time
+	heardAt, congestedAt mono.Time
+	lasting              bool // No order has been quick since then.
 }
 
 // hear takes word of one order, which was queued for excess too long. luck is from 0 to 1, and keeps clients from returning together.
 func (b *backoff) hear(now mono.Time, excess time.Duration, luck func() float64) {
+	since := now.Sub(b.heardAt)
+	b.heardAt = now
 	switch gap := time.Duration(b.gap.Load()); {
 	case excess <= 0:
 		if b.lasting = false; gap < leastGap {
 			gap = 0
 		}
-		b.gap.Store(int64(scale(gap, gapKept)))
+		b.gap.Store(int64(scale(gap, min(max(math.Exp2(-since.Seconds()/gapHalves.Seconds()), leastKept), mostKept))))
 	case now.Sub(b.congestedAt) >= oneQueue:
 		wait := waitAfterPause * min(excess, longestGap)
 		if b.lasting || gap > lastingGap {

@@ -68,3 +68,18 @@ func TestOnePauseOfARelayLeavesOnlyTheFirstGap(t *testing.T) {
 		t.Errorf("the gap is %v", time.Duration(b.gap.Load()))
 	}
 }
+
+func TestTheLongestGapHealsWithinSeconds(t *testing.T) {
+	var b backoff
+	b.gap.Store(int64(longestGap))
+	start := mono.Time(time.Hour)
+	now := start
+	for ; b.gap.Load() > int64(10*ms); now = now.Add(ms) {
+		if b.admits(now) {
+			b.hear(now, 0, nil)
+		}
+	}
+	if t.Log(now.Sub(start)); now.Sub(start) > 7*time.Second {
+		t.Fail()
+	}
+}
