@@ -41,12 +41,12 @@ func (s *Scheduler) look(now mono.Time) (busy, free, ran time.Duration) {
 	s.usage.add(now, busy, free, s.sight.Calls)
 
 	running := 0
-	for _, j := range s.jobs {
+	for _, j := range s.started() {
 		if j.running {
 			running++
 		}
 	}
-	for _, j := range s.jobs {
+	for _, j := range s.started() {
 		if j.running && ran > 0 {
 			j.ran, j.movedAt = j.ran+ran/time.Duration(running), now
 		}
@@ -56,7 +56,7 @@ func (s *Scheduler) look(now mono.Time) (busy, free, ran time.Duration) {
 
 // reportStarved has a job that has begun copied to another host, if it gets no CPU or baseline is likely to keep all of that.
 func (s *Scheduler) reportStarved(now mono.Time) {
-	for _, j := range s.jobs {
+	for _, j := range s.started() {
 		patience := window(j.PatienceNs)
 		if !j.running || j.stuck || j.aborted || patience == 0 {
 			continue

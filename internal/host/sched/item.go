@@ -41,6 +41,9 @@ func wellFormed(j *pb.Job) bool {
 
 func (it *item) left() time.Duration { return max(0, it.cost-it.ran) }
 
+// owes is left, but a job that has overrun is not counted on to end at once.
+func (it *item) owes() time.Duration { return max(it.left(), it.ran-it.cost) }
+
 func (it *item) paused() bool { return it.started && !it.running && !it.aborted }
 
 // remove takes a job out of a list, and returns it if it was there.

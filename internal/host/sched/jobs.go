@@ -3,6 +3,7 @@ package sched
 import (
 	"cmp"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
@@ -21,9 +22,9 @@ func (s *Scheduler) take(now mono.Time, l *lane, m *pb.Job) {
 		return
 	}
 	j.cost = s.expect(now, j)
-	at := len(s.jobs)
-	for at > 0 && s.jobs[at-1].Rank > m.Rank {
-		at--
+	at := sort.Search(len(s.jobs), func(i int) bool { return s.jobs[i].Rank > m.Rank })
+	if at < s.head {
+		s.head++
 	}
 	if s.jobs = slices.Insert(s.jobs, at, j); len(s.jobs) <= MaxHeld*s.cfg.Cores {
 		return
@@ -109,7 +110,7 @@ func (s *Scheduler) abort(j *item) bool {
 // keep waiting for longer than it would take to run them elsewhere.
 func (s *Scheduler) runJobs(now mono.Time, free int) {
 	licensed, mayPause := s.Share(now) > 0, s.pauses.allowed(now, s.load.InFlight())
-	for _, j := range s.jobs {
+	for _, j := range s.started() {
 		if s.pinned(j) {
 			free--
 		}
@@ -117,7 +118,8 @@ func (s *Scheduler) runJobs(now mono.Time, free int) {
 	if s.server.Known() && s.server.Splits(now) {
 		free = 0
 	}
-	s.jobs = slices.DeleteFunc(s.jobs, func(j *item) bool {
+	backlog := s.backlog()
+	s.visit(now, &free, !licensed, func(j *item) (gone bool) {
 		if j.aborted {
 			return false
 		}
@@ -127,7 +129,7 @@ func (s *Scheduler) runJobs(now mono.Time, free int) {
 			giveUp = giveUp.Add(-max(j.left()-window(j.SlackNs), 0))
 		}
 		if !hasCore {
-			giveUp = giveUp.Add(-s.backlog())
+			giveUp = giveUp.Add(-backlog)
 		}
 		if !licensed || s.grant.Stops(j.Plan, j.Zone) || now >= giveUp || !hasCore && j.started && !mayPause || hasCore && !j.started && !s.draw(now, j) {
 			s.refuse(j)
@@ -144,8 +146,8 @@ func (s *Scheduler) runJobs(now mono.Time, free int) {
 		s.setRunning(j, hasCore)
 		return false
 	})
-	s.due(s.pauses.watch(now, slices.ContainsFunc(s.jobs, (*item).paused)))
-	if slices.ContainsFunc(s.jobs, func(j *item) bool { return j.running }) {
+	s.due(s.pauses.watch(now, slices.ContainsFunc(s.started(), (*item).paused)))
+	if slices.ContainsFunc(s.started(), func(j *item) bool { return j.running }) {
 		s.due(now.Add(pulse))
 	}
 }

@@ -62,7 +62,9 @@ func (s *Scheduler) Hear(now mono.Time, id uint64, m *pb.ToGate) {
 	if m.Blame {
 		s.health.blame(now, m.BlamePlan)
 	}
-	s.jobs = slices.DeleteFunc(s.jobs, func(j *item) bool { return j.key == Key{id, m.Cancel} && s.abort(j) })
+	if m.Cancel != 0 {
+		s.jobs = slices.DeleteFunc(s.jobs, func(j *item) bool { return j.key == Key{id, m.Cancel} && s.abort(j) })
+	}
 	l.see(m.Cancel) // A job that comes by way of its client may be later than its cancellation.
 	if m.Job != nil && l.see(m.Job.Id) {
 		l.trip.Hear(now, mono.Time(m.Job.Sent))

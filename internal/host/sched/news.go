@@ -146,9 +146,16 @@ func (s *Scheduler) owed(cores int) time.Duration {
 		}
 		return at
 	}
+	if behind := len(s.jobs) - len(s.started()); behind > shortQueue && len(s.jobs) > cores+shortQueue {
+		// The first core is free about half a job before the mean one.
+		all := s.usual * time.Duration(behind)
+		for _, j := range s.started() {
+			all += j.owes()
+		}
+		return max(all-s.usual*time.Duration(cores-1)/2, 0) / time.Duration(cores)
+	}
 	for _, j := range s.jobs {
-		// A job that has overrun is not counted on to end at once.
-		if left := max(j.left(), j.ran-j.cost); len(ends) < cores {
+		if left := j.owes(); len(ends) < cores {
 			ends = append(ends, left)
 		} else {
 			ends[first()] += left

@@ -89,7 +89,7 @@ type Scheduler struct {
 	server *capacity.Server
 
 	lanes []*lane
-	jobs  []*item // in the order in which they get cores
+	queue
 	// unanswered has the jobs between Returned and Done.
 	unanswered []*item
 
@@ -201,7 +201,7 @@ func (s *Scheduler) ownShare() float64 {
 // Grant takes a new lease.
 func (s *Scheduler) Grant(now mono.Time, g lease.Grant) {
 	s.account(now)
-	s.grant = g
+	s.grant, s.sweepAt = g, now
 	s.buckets.Set(now, g)
 	s.Advance(now)
 }
@@ -216,6 +216,7 @@ func (s *Scheduler) SetOff(now mono.Time, off bool) {
 func (s *Scheduler) Reclaim(now mono.Time, notice time.Duration) {
 	s.leaveAt = now.Add(max(notice, 1))
 	slices.SortStableFunc(s.jobs, byValue)
+	s.head = len(s.jobs)
 	for _, j := range s.jobs {
 		j.finishBy = min(j.finishBy, s.leaveAt)
 	}
@@ -300,7 +301,7 @@ func (s *Scheduler) account(now mono.Time) {
 		busy, free, ran = s.look(now)
 	} else {
 		busy, free = s.usage.update(now, &s.load, s.cfg.KeepFree, s.unkept())
-		for _, j := range s.jobs {
+		for _, j := range s.started() {
 			if j.running {
 				j.ran += dt
 				ran += dt

@@ -19,7 +19,7 @@ const ms = time.Millisecond
 // host is a scheduler on virtual time, with its effects written down.
 type host struct {
 	*Scheduler
-	t       *testing.T
+	t       testing.TB
 	now     mono.Time
 	log     []string
 	running map[uint64]bool
@@ -27,14 +27,14 @@ type host struct {
 	frames  int
 }
 
-func newHost(t *testing.T, cfg Config) *host {
+func newHost(t testing.TB, cfg Config) *host {
 	h := &host{t: t, now: mono.Time(time.Hour), running: map[uint64]bool{}}
 	h.Scheduler = New(h.now, cfg, h, meter.NewGate())
 	h.Connect(h.now, 0)
 	return h
 }
 
-func leased(t *testing.T, cfg Config) *host {
+func leased(t testing.TB, cfg Config) *host {
 	h := newHost(t, cfg)
 	h.lease(1)
 	h.wait(10 * ms)
