@@ -228,8 +228,7 @@ func (c *Cell) startStep(p *part) {
 		k.share += (p.Share - k.share) * shareGain
 	}
 	usual := window(o.Stages[n].CostNs)
-	mayWait := max(Patience(usual), own.fullBatch(usual))
-	p.startBy = min(p.lastStart(to, own).Add(-startMargin), c.now.Add(mayWait))
+	p.startBy = min(p.lastStart(to, own).Add(-startMargin), c.now.Add(max(Patience(usual), own.fullBatch(usual))))
 	to.insert(p)
 	c.feed(to)
 	if c.shed(to); !o.over {
@@ -237,7 +236,7 @@ func (c *Cell) startStep(p *part) {
 	}
 }
 
-// Patience is the longest that a plan waits for its first core, given that stage's usual cost.
+// Patience is the longest that a plan waits for its first core in a full pool, given that stage's usual cost.
 func Patience(usual time.Duration) time.Duration { return max(scale(usual, leadWait), leastLeadWait) }
 
 // attend does what is due for a part, and has its order woken for the rest.
@@ -252,8 +251,8 @@ func (c *Cell) attend(p *part) {
 			c.feed(p.leg().or)
 		}
 	}
-	if !o.over && !o.begun && c.now >= p.startBy {
-		c.spill(p)
+	if !o.over && !o.begun && c.now >= p.startBy && !c.spill(p) {
+		c.waitOn(p)
 	}
 	giveUp := p.finishBy
 	switch {
@@ -266,6 +265,16 @@ func (c *Cell) attend(p *part) {
 		c.drop(o)
 	} else if !o.over {
 		c.wakeBy(o, min(giveUp, p.rescueAt))
+	}
+}
+
+// waitOn lets a part that is out of patience wait for as long as it could still finish, unless its site is full.
+// Where cores are seldom idle, a long queue serves no more plans, and only holds their replies.
+// Nor does one wait on that would be rescued, since that would take a replica from another plan.
+func (c *Cell) waitOn(p *part) {
+	s := p.queuedAt
+	if sum := s.supply(c.now); sum.hosts > 0 && p.rescueAt == Never && !s.full(c.now, sum) {
+		p.startBy = p.lastStart(s, sum).Add(-startMargin)
 	}
 }
 

@@ -21,6 +21,8 @@ type replicas struct {
 	gates   map[uint64]*replica
 	due     map[mono.Time][]func()
 	refused map[*Client]float64
+	// longestWait is the longest that an answered order was queued.
+	longestWait time.Duration
 }
 
 type replica struct {
@@ -39,7 +41,7 @@ func (r *replicas) ToGate(h *Host, m *pb.ToGate) {
 }
 
 func (r *replicas) ToClient(c *Client, m *pb.ToClient) {
-	if m.Verdict == pb.Verdict_VERDICT_BUSY {
+	if r.longestWait = max(r.longestWait, time.Duration(m.QueuedNs)); m.Verdict == pb.Verdict_VERDICT_BUSY {
 		r.refused[c]++
 	}
 }
@@ -61,12 +63,33 @@ func (g *replica) Run(k sched.Key, _ *pb.Job) {
 	g.after(20*ms, func() { g.Done(g.now, k, []byte("reply"), true) })
 }
 
-// refusedBeside is the share of its orders that are refused a service, which wants 30 of the 100 a second that a pool can serve.
-func refusedBeside(othersPerSecond float64) float64 {
+func newReplicas() *replicas {
 	r := &replicas{now: mono.Time(time.Hour), gates: map[uint64]*replica{}, due: map[mono.Time][]func(){}, refused: map[*Client]float64{}}
 	r.Cell = New(Config{}, r)
 	r.Renew(r.now, r.now.Add(time.Hour))
 	r.SetGates(r.now, fleet[:2])
+	return r
+}
+
+// run passes time, and calls offer in each millisecond after the first second.
+func (r *replicas) run(lasts time.Duration, offer func(at time.Duration)) {
+	for at := time.Duration(0); at < lasts; at, r.now = at+ms, r.now.Add(ms) {
+		for _, do := range r.due[r.now] {
+			do()
+		}
+		for _, m := range fleet[:2] {
+			r.gates[m.ID].Grant(r.now, lease.Grant{Expires: r.now.Add(4 * time.Second), Share: 1})
+			r.gates[m.ID].Advance(r.now)
+		}
+		if r.Advance(r.now); at > time.Second {
+			offer(at)
+		}
+	}
+}
+
+// refusedBeside is the share of its orders that are refused a service, which wants 30 of the 100 a second that a pool can serve.
+func refusedBeside(othersPerSecond float64) float64 {
+	r := newReplicas()
 	owner, other, random := r.Join(r.now, nil, "owner"), r.Join(r.now, nil, "other"), rand.New(rand.NewPCG(1, 2))
 	sent := map[*Client]uint64{}
 	offer := func(from *Client, perSecond float64) {
@@ -77,19 +100,10 @@ func refusedBeside(othersPerSecond float64) float64 {
 			r.FromClient(r.now, from, &pb.FromClient{Id: sent[from], Order: order, Part: through(0)})
 		}
 	}
-	for at := time.Duration(0); at < time.Minute; at, r.now = at+ms, r.now.Add(ms) {
-		for _, do := range r.due[r.now] {
-			do()
-		}
-		for _, m := range fleet[:2] {
-			r.gates[m.ID].Grant(r.now, lease.Grant{Expires: r.now.Add(4 * time.Second), Share: 1})
-			r.gates[m.ID].Advance(r.now)
-		}
-		if r.Advance(r.now); at > time.Second {
-			offer(owner, 30)
-			offer(other, othersPerSecond)
-		}
-	}
+	r.run(time.Minute, func(time.Duration) {
+		offer(owner, 30)
+		offer(other, othersPerSecond)
+	})
 	return r.refused[owner] / float64(sent[owner])
 }
 

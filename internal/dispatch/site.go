@@ -3,6 +3,7 @@ package dispatch
 import (
 	"cmp"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
@@ -25,6 +26,11 @@ type site struct {
 	turn        int
 	summed      supply
 	summedUntil mono.Time
+	// sent is the seconds of the jobs that its hosts were sent, fading over useMemory from sentAt.
+	sent   float64
+	sentAt mono.Time
+	// A long queue is next looked through at shedAt.
+	shedAt mono.Time
 	// booked holds the admitted orders with work still to do here, if the site is a shard.
 	booked []*booking
 	cullAt mono.Time
@@ -111,6 +117,14 @@ func (s *site) crowded() bool {
 	return s != nil && slices.ContainsFunc(s.hosts, func(h *Host) bool { return h.reached() && h.crowded })
 }
 
+// use adds work that a site is sent, and returns how many cores it has lately kept busy.
+func (s *site) use(now mono.Time, work time.Duration) (cores float64) {
+	s.sent, s.sentAt = s.sent*float64(useMemory)/float64(useMemory+now.Sub(s.sentAt))+work.Seconds(), now
+	return s.sent / useMemory.Seconds()
+}
+
+func (s *site) full(now mono.Time, sum supply) bool { return s.use(now, 0) >= fullUse*sum.spare }
+
 func (s *site) hasFreeCore() bool {
 	return slices.ContainsFunc(s.hosts, func(h *Host) bool { return h.using && h.slots > 0 })
 }
@@ -130,10 +144,7 @@ func byTurn(a, b *part) int {
 }
 
 func (s *site) insert(p *part) {
-	at := len(s.queue)
-	for at > 0 && byTurn(p, s.queue[at-1]) < 0 {
-		at--
-	}
+	at := sort.Search(len(s.queue), func(i int) bool { return byTurn(p, s.queue[i]) < 0 })
 	s.queue, p.queuedAt = slices.Insert(s.queue, at, p), s
 }
 
@@ -174,25 +185,33 @@ func (c *Cell) feed(s *site) {
 
 // shed refuses, from a queue, the plans that have not begun and will not get a core in time.
 func (c *Cell) shed(s *site) {
-	if len(s.queue) == 0 {
+	if len(s.queue) == 0 || len(s.queue) > shortQueue && c.now < s.shedAt {
 		return
 	}
+	s.shedAt = c.now.Add(time.Duration(len(s.queue)) * shedEach)
 	sum := s.supply(c.now)
 	if sum.hosts == 0 {
 		return
 	}
-	var late []*part
-	ahead := sum.blocked + sum.owed
+	type waiting struct {
+		*part
+		startsAt mono.Time
+	}
+	var late []waiting
+	ahead, full := sum.blocked+sum.owed, s.full(c.now, sum)
 	for _, p := range s.queue {
-		if !p.order.begun && c.now.Add(scale(ahead, shedShare/sum.spare)) > p.startBy {
-			late = append(late, p)
-			continue
+		if at := c.now.Add(scale(ahead, shedShare/sum.spare)); !p.order.begun && at > p.startBy {
+			if late = append(late, waiting{p, at}); full || p.rescueAt != Never || at > p.lastStart(s, sum) {
+				continue
+			}
 		}
 		ahead += scale(p.costAt(s).mean, sum.pace) + sum.perJob
 	}
 	for _, p := range late {
-		if o := p.order; !o.over && !o.begun && !c.spill(p) {
-			c.drop(o)
+		if o := p.order; !o.over && !o.begun && !c.spill(p.part) {
+			if c.waitOn(p.part); p.startsAt > p.startBy {
+				c.drop(o)
+			}
 		}
 	}
 }

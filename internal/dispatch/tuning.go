@@ -138,7 +138,11 @@ const (
 	feedDepth = 4
 	// A host counts as nearer by turnWeight of the time since its last job, up to turnAge.
 	turnAge, turnWeight = 20 * time.Millisecond, 0.02
-	// However far off the cutoff is, a plan waits for its first core only leadWait times
+	// A site is full while its work of the last useMemory would keep fullUse of its spare cores busy.
+	useMemory, fullUse = 500 * time.Millisecond, 0.85
+	// A queue over shortQueue is looked through only once in shedEach times its length.
+	shortQueue, shedEach = 32, time.Microsecond
+	// In a full site, however far off the cutoff is, a plan waits for its first core only leadWait times
 	// that stage's usual cost, or for one batch. It is refused at once if shedShare of the work ahead would take longer.
 	leadWait, leastLeadWait, shedShare = 1.7, 10 * time.Millisecond, 0.6
 	// startMargin is for the wait on the host, and for the jitter of the trip.
