@@ -464,6 +464,21 @@ func TestPlansThatHoldRepliesInVainShortenTheCutoff(t *testing.T) {
 	}
 }
 
+func TestABusyClientShortensItsCutoffOnlyAfterSeveralLatePlans(t *testing.T) {
+	c, in := leased(testTerms()), request(9, 0, 0)
+	for range 2 * excuseEach {
+		d := c.Decide(begin, &in, 1)
+		d.BaselineTook(50 * ms)
+	}
+	c.Renew(begin, Compile(testTerms()), 10*begin)
+	for late, want := range []bool{false, false, false, true} {
+		d := c.Decide(begin, &in, 1)
+		if d.Ended(Late, 30*ms); d.Cutoff < 50*ms != want {
+			t.Errorf("after %d late plans the cutoff is %v", late, d.Cutoff)
+		}
+	}
+}
+
 func TestTheCutoffStaysShortForAWhileAfterAMissedRenewal(t *testing.T) {
 	c, in := NewChooser(1), request(9, 0, 0)
 	c.Renew(0, Compile(testTerms()), begin.Add(2*time.Second))

@@ -57,6 +57,8 @@ type ownTail struct {
 	floor, unit time.Duration
 	// quickTrim is for shards whose p99 the terms know only to be under the last of TailMarks.
 	quickTrim float64
+	// excused is how many late plans in a row shorten no cutoff.
+	excused int32
 }
 
 // tailHistory outlasts renewals, as the slowest baselines do.
@@ -88,7 +90,7 @@ func (m *misses) add(n int32) {
 	}
 }
 
-func (m *misses) trim() float64 { return missTrims[m.run.Load()] }
+func (m *misses) trim(excused int32) float64 { return missTrims[max(m.run.Load()-excused, 0)] }
 
 // Ended tells the client that made d how its request ended, and how long its baseline was held.
 func (d *Decision) Ended(ending Reason, held time.Duration) {
@@ -148,7 +150,7 @@ func (o *ownTail) cut(least float64, inCell time.Duration) float64 {
 	if inCell > 0 && inCell < o.safe {
 		trim = max(trim, 1-float64(inCell)/float64(o.safe))
 	}
-	return trim + (1-trim)*max(least, o.misses.trim(), math.Float64frombits(o.pace.cut.Load()), math.Float64frombits(o.falls.cut.Load()))
+	return trim + (1-trim)*max(least, o.misses.trim(o.excused), math.Float64frombits(o.pace.cut.Load()), math.Float64frombits(o.falls.cut.Load()))
 }
 
 // shardTrim is what stands of a shard's trim. A whole one says only that the shard's p99 is under the last of
@@ -188,9 +190,10 @@ func (t ownTails) renew(terms *Compiled) ownTails {
 func (h *tailHistory) renew(e *pb.EndpointTerms) *ownTail {
 	h.unlisted = 0
 	h.misses.add(-1)
+	excused := int32(min(h.times.freshCount.Load()/excuseEach, mostExcused))
 	h.times.sumUp()
 	h.quick.sumUp()
-	o := &ownTail{tailHistory: h, quickTrim: 1, median: time.Duration(e.MedianUs) * time.Microsecond, paceMargin: e.PaceMargin}
+	o := &ownTail{tailHistory: h, quickTrim: 1, excused: excused, median: time.Duration(e.MedianUs) * time.Microsecond, paceMargin: e.PaceMargin}
 	o.floor, o.unit = h.falls.level(), cmp.Or(time.Duration(e.FloorUs)*time.Microsecond, o.median)
 	safe := time.Duration(e.SafeCutoffUs) * time.Microsecond
 	o.safe = safe

@@ -96,6 +96,9 @@ const (
 	// mostMisses is the longest run of late plans that a client counts. Each renewal
 	// forgets one, in case no plan fits the shorter cutoff.
 	mostMisses = 6
+	// A busy client meets a run as soon as a thin one meets one late plan, and meets more by chance.
+	// So one is excused for each excuseEach requests between renewals, up to mostExcused.
+	excuseEach, mostExcused = 25, 3
 	// A late plan counts if it held the reply for missHeld of the cutoff. One that was
 	// late beside a slow baseline only met the same queue.
 	missHeld = 0.3

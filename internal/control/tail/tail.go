@@ -44,6 +44,7 @@ type Tail struct {
 	// Low is what the cutoff comes from, or zero if there is nothing yet.
 	Low        Shape
 	calm       time.Duration // Low's p99, without the fall of the latest requests' body
+	byChance   float64       // as in underByChance
 	paceMargin float64
 	floor      time.Duration
 	quickest   time.Duration // of the present window, at quickestShare
@@ -120,6 +121,7 @@ func (t *Tail) measure(now mono.Time, elapsed time.Duration) {
 	}
 	calm, _ := t.calmest(now, newest)
 	calm.P99 = min(calm.P99, scale(newest.P99, presentShare))
+	t.byChance = t.underByChance(calm.P99, min(scale(newest.P99, presentShare), latest.P99), window.Count())
 	t.calm = min(calm.P99, latest.P99)
 	fall := min(fallBand*float64(latest.body)/float64(min(calm.body, newest.body)), 1)
 	t.Low = Shape{
@@ -127,6 +129,21 @@ func (t *Tail) measure(now mono.Time, elapsed time.Duration) {
 		P99: min(scale(calm.P99, math.Pow(fall, fallPower)), latest.P99),
 	}
 	t.paceMargin, t.quickest = choose.PaceMargin(window.Quantile), window.Quantile(quickestShare)
+}
+
+// underByChance is the share by which the least of many small windows may be raised, short of a bound.
+// Chance alone puts that far under their usual p99.
+func (t *Tail) underByChance(least, bound time.Duration, requests float64) float64 {
+	if len(t.past) == 0 || requests >= fullWindow {
+		return 0
+	}
+	p99s := make([]time.Duration, len(t.past))
+	for i, w := range t.past {
+		p99s[i] = w.P99
+	}
+	slices.Sort(p99s)
+	bound = min(bound, scale(p99s[len(p99s)/2], usualShare))
+	return max(min(chanceBack*min(2*(1-requests/fullWindow), 1), float64(bound)/float64(max(least, 1))-1), 0)
 }
 
 // cautiousP99 is a window's p99 as it would be if its later part had been quick. The promise's windows reach

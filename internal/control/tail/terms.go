@@ -12,7 +12,7 @@ import (
 // Terms returns nil if the endpoint has no cutoff, and so gets no extra work. busy is
 // baseline's use of its busiest pool.
 func (t *Tail) Terms(name string, e config.Endpoint, busy float64) *pb.EndpointTerms {
-	low := afterUnseenFall(t.Low.P99, busy)
+	low := afterUnseenFall(scale(t.Low.P99, 1+t.byChance), busy)
 	// The least of a few windows may still be a slow one. Groups count their tails against
 	// the safe cutoff, so that is left to stand still while the trust rises.
 	trusted := scale(low, firstTrust+(1-firstTrust)*t.Known)
@@ -42,7 +42,7 @@ func (t *Tail) Terms(name string, e config.Endpoint, busy float64) *pb.EndpointT
 // InCell is the cutoff of a cell, which only ever shortens the leader's. It leaves sudden falls to the dispatcher's watch.
 // Before there are Samples it goes by the requests so far, since the leader's may come from much slower zones.
 func (t *Tail) InCell(busy float64) time.Duration {
-	p99 := min(afterUnseenFall(t.calm, busy), scale(t.Present.P99, cellShare))
+	p99 := min(afterUnseenFall(scale(t.calm, 1+t.byChance), busy), scale(t.Present.P99, cellShare))
 	if t.Low.P99 == 0 {
 		var first meter.Sketch
 		first.Merge(&t.open.baseline)

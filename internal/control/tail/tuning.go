@@ -23,6 +23,9 @@ const (
 	firstTrust, firstWindows = 0.6, 4
 	// A window's p99 is taken as if it had spareSlow fewer slow requests, which matters in thin traffic.
 	spareSlow = 3
+	// The least of many small windows is far under their usual p99. So it is raised by chanceBack, to at most usualShare of the
+	// median window's. That fades out as a window grows from half of fullWindow requests to all. See journal/a-short-cutoff.md.
+	chanceBack, usualShare, fullWindow = 0.1, 0.95, 2000
 	// In heavy traffic all windows are alike, so the least is held to presentShare of the present one.
 	presentShare = 0.95
 	// A cell's windows differ more than the fleet's, so it is held to cellShare.
