@@ -55,6 +55,10 @@ func (c *explainCmd) Run(ctx context.Context, out *console) error {
 		if err != nil {
 			return err
 		}
+		status, err := cluster.Status(ctx)
+		if err != nil {
+			return err
+		}
 		return out.print(why, func(w io.Writer) {
 			fmt.Fprintf(w, "%s enhances %s of requests.\n", why.GetPlan(), statusview.Percent(why.GetCoverage()))
 			if len(why.GetConstraints()) > 0 {
@@ -65,6 +69,7 @@ func (c *explainCmd) Run(ctx context.Context, out *console) error {
 				fmt.Fprintf(w, "%s\t%s\t%s\n", statusview.Percent(bound.GetShare()), statusview.Printable(by), statusview.Printable(bound.GetDetail()))
 			}
 			printTable(w, statusview.ExplainedZones(why))
+			printTable(w, statusview.Costs(status, why.GetPlan()))
 		})
 	})
 }
