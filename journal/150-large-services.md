@@ -41,3 +41,7 @@ Before the last two changes:
 | 3 | A flood | 3.8 | 0.29 s | 651 |
 | 3 | All reconnect | | 0.80 s | 2,309 |
 | 18 | Steady | 2.1 | 20 s | All. The stand-ins had filled their own cores. |
+
+A stop was confirmed in 0.7 s, or 4.4 s with three gates cut off, and the cap held in every step. After the first step, the served service had a lease for every request.
+
+**The command has not been run at this size since those two changes, so the aim is not shown.** The leader had no CPU to spare at 3 requests a second, which is about ten times the limit above.
