@@ -117,16 +117,20 @@ func TestNoPlanStartsWhileAnEarlierOneHasAStreamOfBaselines(t *testing.T) {
 		res, _ := ebb.Do(t.Context(), client, ebb.Request{}, base, ebb.Plans[string]{"deep": func(ctx context.Context) (string, error) { plan(ctx); return "deep", nil }})
 		return res.Value
 	}
-	first := offer(func(ctx context.Context) {
-		stream, err := store.NewStream(ctx, &grpc.StreamDesc{ServerStreams: true}, "/test.Store/Watch")
-		if err == nil {
-			err = stream.RecvMsg(&emptypb.Empty{})
-		}
-		ended <- err
-	})
+	opened, replied := make(chan struct{}), make(chan string, 1)
+	go func() {
+		replied <- offer(func(ctx context.Context) {
+			stream, err := store.NewStream(ctx, &grpc.StreamDesc{ServerStreams: true}, "/test.Store/Watch")
+			if close(opened); err == nil {
+				err = stream.RecvMsg(&emptypb.Empty{})
+			}
+			ended <- err
+		})
+	}()
+	<-opened
 	during := offer(func(context.Context) {})
 	close(finish)
-	if err, after := <-ended, offer(func(context.Context) {}); !errors.Is(err, io.EOF) || first+during+after != "basebasedeep" {
+	if err, first, after := <-ended, <-replied, offer(func(context.Context) {}); !errors.Is(err, io.EOF) || first+during+after != "basebasedeep" {
 		t.Errorf("the stream ended with %v, and the replies are %s, %s and %s", err, first, during, after)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptrace"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -51,10 +52,14 @@ func (t *StoreTransport) RoundTrip(r *http.Request) (resp *http.Response, err er
 	resp, err = t.baseline.RoundTrip(r.WithContext(ctx))
 	if err != nil || resp.Body == http.NoBody || resp.StatusCode == http.StatusSwitchingProtocols {
 		giveBack()
-	} else {
-		resp.Body = borrowedBody{resp.Body, giveBack}
+		return resp, err
 	}
-	return resp, err
+	// A body that is never closed loses its connection when the context ends, or else when nothing can read it any more.
+	context.AfterFunc(ctx, giveBack)
+	body, lent := &borrowedBody{resp.Body, giveBack}, *resp // The transport keeps resp.
+	runtime.AddCleanup(body, func(giveBack func()) { giveBack() }, giveBack)
+	lent.Body = body
+	return &lent, nil
 }
 
 // borrowedBody has one of baseline's connections until it ends or is closed.
@@ -63,7 +68,7 @@ type borrowedBody struct {
 	giveBack func()
 }
 
-func (b borrowedBody) Read(p []byte) (int, error) {
+func (b *borrowedBody) Read(p []byte) (int, error) {
 	n, err := b.ReadCloser.Read(p)
 	if err != nil {
 		b.giveBack()
@@ -71,7 +76,7 @@ func (b borrowedBody) Read(p []byte) (int, error) {
 	return n, err
 }
 
-func (b borrowedBody) Close() error {
+func (b *borrowedBody) Close() error {
 	defer b.giveBack()
 	return b.ReadCloser.Close()
 }

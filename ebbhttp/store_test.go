@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/http/httptrace"
+	"runtime"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -64,15 +65,58 @@ func TestNoPlanStartsUntilAnEarlierOneHasReadItsAnswerOnBaselinesTransport(t *te
 			ebb.Plans[string]{"deep": func(ctx context.Context) (string, error) { plan(ctx); return "deep", nil }})
 		return res.Value
 	}
-	first := offer(func(ctx context.Context) {
-		body, _ := read(ctx, "/shared")
-		got <- body
-	})
+	replied := make(chan string, 1)
+	go func() {
+		replied <- offer(func(ctx context.Context) {
+			body, _ := read(ctx, "/shared")
+			got <- body
+		})
+	}()
 	<-sent
 	during := offer(func(context.Context) {})
 	close(finish)
-	if body, after := <-got, offer(func(context.Context) {}); body == "" || first+during+after != "basebasedeep" {
+	if body, first, after := <-got, <-replied, offer(func(context.Context) {}); body == "" || first+during+after != "basebasedeep" {
 		t.Errorf("the plan read %q, and the replies are %s, %s and %s", body, first, during, after)
+	}
+}
+
+func TestABodyThatIsNeverClosedStopsPlansOnlyWhileItHasItsConnection(t *testing.T) {
+	for _, detached := range []bool{false, true} {
+		closed := make(chan struct{})
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			_ = http.NewResponseController(w).Flush()
+			<-r.Context().Done()
+			close(closed)
+		}))
+		store, client := ebbhttp.Store("features", &http.Transport{}), ebbtest.Enhanced(t, "deep", nil)
+		offer := func(plan func(context.Context)) string {
+			res, _ := ebb.Do(t.Context(), client, ebb.Request{}, func(context.Context) (string, error) { return "base", nil },
+				ebb.Plans[string]{"deep": func(ctx context.Context) (string, error) { plan(ctx); return "deep", nil }})
+			return res.Value
+		}
+		var kept io.Reader
+		timeOut := func() {}
+		offer(func(ctx context.Context) {
+			if ctx = context.WithoutCancel(ctx); !detached {
+				ctx, timeOut = context.WithCancel(ctx)
+			}
+			r, _ := http.NewRequestWithContext(ctx, http.MethodGet, server.URL, nil)
+			resp, err := store.RoundTrip(r) //nolint:bodyclose // That is the mistake.
+			if err != nil {
+				t.Error(err)
+			} else if !detached {
+				kept = resp.Body
+			}
+		})
+		timeOut()
+		for giveUp := time.Now().Add(30 * time.Second); offer(func(context.Context) {}) != "deep"; runtime.GC() {
+			if time.Now().After(giveUp) {
+				t.Fatalf("detached=%v: no plan runs again", detached)
+			}
+		}
+		<-closed
+		runtime.KeepAlive(kept)
+		server.Close()
 	}
 }
 

@@ -85,7 +85,7 @@ func judge(ctx context.Context, answer error, cmds []redis.Cmder) error {
 		case err == nil || errors.Is(err, redis.Nil):
 			return nil
 		case redis.HasErrorPrefix(err, "NOSCRIPT"):
-			client.Spoil(ctx, err)
+			extra.Spoil(ctx, err)
 			return nil
 		}
 		return err

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -106,6 +107,23 @@ func TestSharedWorkIsAnsweredAndRunOnceWhateverAilsThePlansServer(t *testing.T) 
 	}
 }
 
+// The fill misses in the cache, and goes on to an origin that heeds its context.
+func TestACallOnBaselinesClientDoesNotEndTheFillThatMadeIt(t *testing.T) {
+	rdb, forPlans := startRedis(t)
+	for sharing, derive := range sharings {
+		shared := make(chan string, 1)
+		res := do(t.Context(), t, func(context.Context) string { return <-shared }, func(ctx context.Context) string {
+			ctx, cancel := derive(ctx)
+			defer cancel()
+			shared <- fmt.Sprint(rdb.Get(ctx, "missing").Err(), ctx.Err())
+			return forPlans.Get(ctx, "k").Val()
+		})
+		if res.Value != "redis: nil<nil>" || !strings.Contains(fmt.Sprint(res.Err), "the second client") {
+			t.Errorf("%s: got %+v", sharing, res)
+		}
+	}
+}
+
 func TestAPlansOwnWorkNeverGoesToBaselinesClient(t *testing.T) {
 	server, _ := startRedis(t)
 	rdb, forPlans := withPlansOn(t, server, losing(server, "incr"))
@@ -158,7 +176,9 @@ func TestADetachedScanLeavesBaselineItsConnections(t *testing.T) {
 	ebbredis.Store("features", closing(t, rdb), kinds(t, server)["single"](nil))
 	client := ebbtest.Enhanced(t, "deep", nil)
 	plan := func(ctx context.Context) { scanned <- rdb.SScan(context.WithoutCancel(ctx), "set", 0, "", 100).Err() }
-	offer(t, client, plan)
+	var first sync.WaitGroup
+	defer first.Wait()
+	first.Go(func() { offer(t, client, plan) })
 	<-scanning
 	for range 3 {
 		if res := offer(t, client, plan); !strings.Contains(fmt.Sprint(res.Err), "while an earlier one has a baseline connection") {

@@ -143,3 +143,6 @@ func (j *job) endSlice(now mono.Time) time.Duration {
 
 // Fail implements extra.Work.
 func (j *job) Fail(err error) { j.calls.Fail(err) }
+
+// Spoil implements extra.Work.
+func (j *job) Spoil(why error) { j.calls.Spoil(why) }

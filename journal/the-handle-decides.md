@@ -21,7 +21,7 @@ A command now makes 3 allocations on baseline's client and 5 on the plans', wher
 
 ## Details that were not obvious
 
-- **Failing the plan cancels its context, which would refuse the call after all.** So the call gets a context that keeps the caller's own timeout, and otherwise ends a second after the cutoff. With no end at all, one hung server would keep every plan from starting. Python puts off the plan's cancellation instead.
+- **The plan's end cancels its context, which would refuse the call after all.** So the call gets a context that keeps the caller's own timeout, and otherwise ends a second after the cutoff. With no end at all, one hung server would keep every plan from starting. Python puts off the plan's cancellation instead.
 - **`NOSCRIPT` needs no record.** If it ended the plan, the script would never be loaded. If it were no error, a plan that ignores it would be served in part. It now spoils the plan and lets it run on. That costs the plans in flight, once for each script and server.
 - **A handshake that outlasts its plan.** 0.5 kept the command back by overwriting its private arguments. Now the handshake fails, and a `PING` opens another connection. A wrong guess: one `PING` is not enough, since go-redis has a second pool for pipelines. The old test showed that.
 - **`ContextTimeoutEnabled` is needless.** The manual said that plans fail without it, and nothing checked. Ebb never puts the cutoff on a socket, and fails a plan whose read returns after its context has ended.
@@ -40,6 +40,16 @@ Seventeen reproductions of earlier Redis bugs have plans that call baseline's cl
 The one that failed needs a cutoff of 10 ms, on a machine whose load was about 100 on 32 cores. It served 17 of 5,960 and 9 of 5,118 requests, and 0.5 served 16 of 5,469. Nearly all the rest were `starved`, so the handshake's new fix is shown only by its test.
 
 Unchanged, the reproduction with a shared fill had 40 of 17,025 and 1 of 23,506 baselines pass their own timeout of 50 ms. The machine's stalls are the likely cause, and that is unproved.
+
+## What a tester found
+
+The tester is a model, and had not seen the code written.
+
+**Failing the plan at once failed baselines.** The first build ended a plan as it called baseline's client, and shielded only that call. A fill goes on after it, to an origin, with the plan's context. With a real server and a cutoff of 2 s, 8 of 1,025 requests failed with `context canceled`, and none on 0.5. The wrong guess was that the call is the shared work. Now the call only *spoils* the plan or the gate's job, as `NOSCRIPT` does. So it changes nothing about when any context ends. Python already worked so.
+
+Releasing the reply at once, while the plan runs on, was rejected by reasoning. The handler's return would end the context, and fail other requests that share the fill. So the reply waits for a spoiled plan as for any other, in one start of 100. Three tests had relied on the early reply, and now make their first request on another goroutine.
+
+**One unclosed HTTP body stopped every plan for good.** A loan now ends with its context, which closes the connection. A detached context may never end, so a body that has become unreachable is closed too. A time limit on loans was rejected: the connection would stay taken, and plans would leak one more at each try.
 
 ## Not done
 

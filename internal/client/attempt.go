@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"sync/atomic"
@@ -47,6 +48,8 @@ type attempt struct {
 	spent    []time.Duration     // in local stages, by stage
 	// unfinished counts the calls and splits that have begun, and not ended well.
 	unfinished int
+	// spoiled, if set, is why the plan will fail when it returns.
+	spoiled error
 	// cutShort is how long before its cutoff the plan must end, by its dispatcher's word.
 	cutShort time.Duration
 	// hold, if set, tells another process that runs the plan how long before its cutoff it must end.
@@ -164,6 +167,16 @@ func (a *attempt) track(by int) {
 	}
 }
 
+// spoil keeps the plan from being served, and lets it run on.
+func (a *attempt) spoil(why error) {
+	r := a.client.route
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if a.spoiled = cmp.Or(a.spoiled, why); a.ending == choose.Enhanced {
+		a.ending, a.err = choose.Failed, why
+	}
+}
+
 // succeed notes that the plan has returned a result. It counts only if all that the
 // plan began has ended well, and neither the cutoff nor the caller can have cut it short.
 func (a *attempt) succeed() {
@@ -171,8 +184,8 @@ func (a *attempt) succeed() {
 		switch {
 		case now.Add(a.cutShort) > a.place.Cutoff || a.ctx.Err() != nil:
 			a.missLocked(now)
-		case a.unfinished > 0:
-			a.err = failure.ErrUnfinished
+		case a.spoiled != nil || a.unfinished > 0:
+			a.err = cmp.Or(a.spoiled, failure.ErrUnfinished)
 			a.endLocked(now, choose.Failed)
 		default:
 			a.returned.Store(int64(now))
@@ -190,10 +203,10 @@ func (a *attempt) fail(err error, gate uint64) {
 			a.missLocked(now)
 			return
 		}
-		if gate != 0 {
+		if gate != 0 && a.spoiled == nil {
 			a.client.route.Send(a.place.Line, &pb.FromClient{Blame: gate, BlamePlan: a.place.Plan.Name})
 		}
-		a.err = err
+		a.err = cmp.Or(a.spoiled, err)
 		a.endLocked(now, choose.Failed)
 	})
 }

@@ -27,9 +27,7 @@ type scope struct {
 	last    atomic.Uint64 // the gate that answered last
 	// blameless is set once a call has failed for want of room in a tier beyond its gate.
 	blameless atomic.Bool
-	// spoiled, once set, fails the scope when it returns.
-	spoiled atomic.Pointer[error]
-	fanout  extra.Fanout
+	fanout    extra.Fanout
 }
 
 func scopeOf(ctx context.Context) *scope {
@@ -77,6 +75,9 @@ func (s *scope) Track(ctx context.Context, f func() error) error {
 // Fail implements extra.Work.
 func (s *scope) Fail(err error) { s.attempt.fail(err, 0) }
 
+// Spoil implements extra.Work.
+func (s *scope) Spoil(why error) { s.attempt.spoil(why) }
+
 // call runs a call to a Stage, or a split, which is of no use after the plan's end.
 func (s *scope) call(ctx context.Context, f func() error) error { return s.track(ctx, false, f) }
 
@@ -105,12 +106,9 @@ func (s *scope) track(ctx context.Context, mayOutlive bool, f func() error) erro
 	})
 }
 
-// moveOn is Fanout.MoveOn. With no calls, it also fails for a scope that is spoiled. No gate is to blame for its error.
+// moveOn is Fanout.MoveOn. No gate is to blame for its error.
 func (s *scope) moveOn(calls int) error {
 	err := s.fanout.MoveOn(calls)
-	if spoiled := s.spoiled.Load(); spoiled != nil && calls == 0 {
-		err = *spoiled
-	}
 	if err != nil {
 		s.last.Store(0)
 	}

@@ -2,11 +2,13 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/extra"
+	"github.com/lanternfeed/ebb/internal/base/mono"
 )
 
 // A Store is one that baseline and plans read through clients of their own. The client that a call is made on
@@ -35,26 +37,42 @@ func (s *Store) OnBaselines(ctx context.Context, call func(context.Context) erro
 // borrowedFor is how long past its plan's cutoff a call on baseline's client may last, if it has no limit of its own.
 const borrowedFor = time.Second
 
-// Borrow fails the extra work that is about to call baseline's client, and returns the context for that call.
-// Baseline may be waiting for the answer, so the work's end does not end it. giveBack may be called twice.
+// Borrow spoils the extra work that is about to call baseline's client, and returns the context for that call. Baseline
+// may be waiting for the answer, or for what the work does with it. So the call does not end the work, and the work's
+// end does not end the call. giveBack does, and may be called twice.
 func (s *Store) Borrow(work context.Context) (_ context.Context, giveBack func()) {
 	ended := extra.Borrow(work, s.borrowed)
-	deadline, limited := work.Deadline()
-	outlivesWork := work.Err() == nil || !limited
-	if plan := scopeOf(work); plan != nil {
-		cutoff, _ := plan.attempt.ctx.Deadline()
-		if outlivesWork = outlivesWork || deadline.After(cutoff); deadline.Equal(cutoff) {
-			deadline = cutoff.Add(borrowedFor)
-		}
-	}
-	if outlivesWork {
-		return work, sync.OnceFunc(ended)
-	}
-	ctx, cancel := context.WithDeadline(context.WithoutCancel(work), deadline)
+	ctx, cancel := outliving(work)
 	return ctx, sync.OnceFunc(func() {
 		cancel()
 		ended()
 	})
+}
+
+// outliving returns a context that keeps the caller's own timeout and cancellation, but not those of its plan or job.
+func outliving(work context.Context) (context.Context, context.CancelFunc) {
+	deadline, limited := work.Deadline()
+	m, _ := extra.From(work)
+	plan := scopeOf(work)
+	switch {
+	case !limited || time.Until(deadline) > m.FinishBy.Sub(mono.Now())+borrowedFor: // It has been detached.
+		return context.WithCancel(work)
+	case plan == nil:
+		return context.WithDeadline(context.WithoutCancel(work), deadline)
+	}
+	if cutoff, _ := plan.attempt.ctx.Deadline(); deadline.Equal(cutoff) {
+		deadline = cutoff.Add(borrowedFor)
+	}
+	ctx, cancel := context.WithDeadline(context.WithoutCancel(work), deadline)
+	stop := context.AfterFunc(work, func() {
+		if errors.Is(work.Err(), context.Canceled) && plan.attempt.over() == nil {
+			cancel()
+		}
+	})
+	return ctx, func() {
+		stop()
+		cancel()
+	}
 }
 
 // OnPlans makes a call on the plans' client. A plan's waits for its turn, and is not made once the plan has ended, even if it was detached.
@@ -72,13 +90,6 @@ func (s *Store) OnPlans(ctx context.Context, call func() error) error {
 		}
 		return plan.attempt.readInTurn(stage, timed(call))
 	})
-}
-
-// Spoil keeps a plan from being served, but lets it go on, so that it can mend the cause for later ones. Call it inside OnPlans.
-func Spoil(ctx context.Context, why error) {
-	if plan := scopeOf(ctx); plan != nil {
-		plan.spoiled.CompareAndSwap(nil, &why)
-	}
 }
 
 // PlanHasEnded is false outside a plan.

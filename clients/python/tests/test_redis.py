@@ -639,6 +639,33 @@ def test_no_plan_starts_while_an_earlier_one_has_a_baseline_connection(agent, cl
         assert not failure_of(agent, "light")
 
 
+def test_a_call_on_baselines_client_does_not_end_the_fill_that_made_it(agent, meanwhile, options):
+    store = ebb.redis.store("features", lambda: redis.asyncio.Redis(**options))
+
+    async def main():
+        flight = asyncio.Future()
+
+        async def fill():
+            missed = await store.get("missing")
+            await ebb.aio.pause()
+            await asyncio.sleep(0.01)
+            return missed, ebb.time_left() > 0
+
+        async def plan():
+            flight.set_result(asyncio.create_task(fill()))
+            await flight.result()
+
+        async def baseline():
+            return await (await flight)
+
+        async with ebb.aio.Client(agent.address) as client, store:
+            await client.wait_for_agent(PATIENCE)
+            return (await client.do(ebb.Request(), baseline, {"heavy": plan})).value
+
+    meanwhile(lambda: (agent.accept(), agent.start_plan(max_wait=0.001)))
+    assert asyncio.run(main()) == (None, True)
+
+
 def test_a_plans_end_cancels_no_call_on_baselines_client(agent, meanwhile, options):
     store = ebb.redis.store("features", lambda: redis.asyncio.Redis(**options))
 

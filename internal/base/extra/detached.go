@@ -61,18 +61,17 @@ func Trespass(ctx context.Context, refusal error, call func() error) error {
 	return call()
 }
 
-// Borrow is for a call that extra work makes on baseline's client of a store, which is always made. It fails and ends
+// Borrow is for a call that extra work makes on baseline's client of a store, which is always made. It spoils
 // that work with why, and no other starts until giveBack is called.
 func Borrow(ctx context.Context, why error) (giveBack func()) {
+	defer Spoil(ctx, why) // Last, since the work's request may then return and be followed by the next.
 	m, _ := From(ctx)
 	if m.Tether == nil {
-		endWork(ctx, why)
 		return func() {}
 	}
 	escapes := m.Tether.Escapes
 	escapes.borrowed.Store(&m, why)
-	ended := m.escape(why) // Before the work ends, since its request may then return and be followed by the next.
-	endWork(ctx, why)
+	ended := m.escape(why)
 	return func() {
 		ended()
 		escapes.borrowed.Delete(&m)

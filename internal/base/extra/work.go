@@ -16,6 +16,15 @@ type Work interface {
 	Track(ctx context.Context, call func() error) error
 	// Fail notes an error that the work was given outside any call. It does nothing once the work has ended.
 	Fail(err error)
+	// Spoil keeps the work's result from counting, but does not end its context.
+	Spoil(why error)
+}
+
+// Spoil is that of the work that ctx belongs to, if any. It is for work that must go on, as when baseline may share it.
+func Spoil(ctx context.Context, why error) {
+	if m, _ := From(ctx); m.Work != nil {
+		m.Work.Spoil(why)
+	}
 }
 
 // Track runs a call for the work that ctx belongs to, if any.
@@ -76,6 +85,9 @@ func (c *Calls) Track(ctx context.Context, call func() error) error {
 
 // Fail implements Work.
 func (c *Calls) Fail(err error) { c.note(0, err) }
+
+// Spoil implements Work.
+func (c *Calls) Spoil(why error) { c.note(0, why) }
 
 func (c *Calls) note(opened int, err error) {
 	c.mu.Lock()
