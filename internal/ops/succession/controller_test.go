@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/bubble"
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/client/choose"
 	"github.com/lanternfeed/ebb/internal/control/meter"
@@ -24,23 +25,24 @@ import (
 )
 
 func TestAStopIsImportedThoughTheControllersLogIsDamaged(t *testing.T) {
-	t.Parallel()
-	const why = "this entry will be damaged"
-	ctx, from, to := t.Context(), start(t, t.TempDir()), start(t, t.TempDir())
-	must(from.admin.Stop(ctx, admin.Author{}))
-	must(from.admin.Limit(ctx, admin.Author{Why: why}, 0.5))
-	must(from.admin.Apply(ctx, admin.Author{}, []byte(testConfig)))
-	must(from.admin.Limit(ctx, admin.Author{}, 0.4))
-	must(0, from.server.Close())
-	for _, file := range must(filepath.Glob(filepath.Join(from.dir, "controller", "log", "*"))) {
-		must(0, os.WriteFile(file, bytes.ReplaceAll(must(os.ReadFile(file)), []byte(why), bytes.ToUpper([]byte(why))), 0o600))
-	}
-	if _, err := (Import{Into: to.Cluster, Timeout: time.Minute}).FromFolder(ctx, from.dir); err == nil {
-		t.Error("the damage was not reported")
-	}
-	if held := must(to.inService(ctx)); held.GetControls().GetStop() == nil || held.GetControls().GetLimit() != 0.4 || string(held.GetConfig()) != testConfig {
-		t.Errorf("the target holds %v", held)
-	}
+	bubble.Test(t, func(t *testing.T) {
+		const why = "this entry will be damaged"
+		ctx, from, to := t.Context(), start(t, t.TempDir()), start(t, t.TempDir())
+		must(from.admin.Stop(ctx, admin.Author{}))
+		must(from.admin.Limit(ctx, admin.Author{Why: why}, 0.5))
+		must(from.admin.Apply(ctx, admin.Author{}, []byte(testConfig)))
+		must(from.admin.Limit(ctx, admin.Author{}, 0.4))
+		must(0, from.server.Close())
+		for _, file := range must(filepath.Glob(filepath.Join(from.dir, "controller", "log", "*"))) {
+			must(0, os.WriteFile(file, bytes.ReplaceAll(must(os.ReadFile(file)), []byte(why), bytes.ToUpper([]byte(why))), 0o600))
+		}
+		if _, err := (Import{Into: to.Cluster, Timeout: time.Minute}).FromFolder(ctx, from.dir); err == nil {
+			t.Error("the damage was not reported")
+		}
+		if held := must(to.inService(ctx)); held.GetControls().GetStop() == nil || held.GetControls().GetLimit() != 0.4 || string(held.GetConfig()) != testConfig {
+			t.Errorf("the target holds %v", held)
+		}
+	})
 }
 
 // gains returns the estimates that would end a withdrawal.
@@ -67,12 +69,13 @@ func atOdds(t *testing.T) (dir string, to single) {
 }
 
 func TestAControllersFolderKeepsItsWithdrawalBesideTheTargetsEarlierGain(t *testing.T) {
-	t.Parallel()
-	ctx := t.Context()
-	dir, to := atOdds(t)
-	if got := must(Import{Into: to.Cluster, Timeout: time.Minute}.FromFolder(ctx, dir)); got.Withdrawals != 1 || len(to.gains(ctx)) > 0 {
-		t.Errorf("the import gave %+v, and %v would end a withdrawal", got, to.gains(ctx))
-	}
+	bubble.Test(t, func(t *testing.T) {
+		ctx := t.Context()
+		dir, to := atOdds(t)
+		if got := must(Import{Into: to.Cluster, Timeout: time.Minute}.FromFolder(ctx, dir)); got.Withdrawals != 1 || len(to.gains(ctx)) > 0 {
+			t.Errorf("the import gave %+v, and %v would end a withdrawal", got, to.gains(ctx))
+		}
+	})
 }
 
 // oldNode describes itself as a ledger node of 0.4 does.
@@ -95,49 +98,51 @@ func (s single) withOldNode(t *testing.T) *Cluster {
 }
 
 func TestWithdrawalsAreNotImportedBesideALedgerNodeOfVersion04(t *testing.T) {
-	t.Parallel()
-	ctx, from, to := t.Context(), start(t, t.TempDir()), start(t, t.TempDir())
-	job := Import{Into: to.withOldNode(t), Timeout: time.Minute}
-	if err := job.check(ctx, from.Cluster); err != nil {
-		t.Errorf("with no withdrawal: %v", err)
-	}
-	must(from.admin.Stop(ctx, admin.Author{}))
-	from.record(ctx, from.token(ctx))
-	must(0, from.admin.Inherit(ctx, &pb.InheritRequest{Withdrawals: []*pb.SavedWithdrawal{{Plan: "heavy", Version: "v7"}}}))
-	if got, err := job.FromCluster(ctx, from.Cluster); !errors.Is(err, errOldLedger) || got.Added > 0 {
-		t.Fatalf("a running cluster gave %+v, %v", got, err)
-	}
-	wantKey := token.Succeed(must(from.inService(ctx)).GetKey(), must(to.inService(ctx)).GetKey())
-	must(0, from.server.Close())
-	if _, err := job.FromFolder(ctx, from.dir); !errors.Is(err, errOldLedger) || must(to.inService(ctx)).GetControls().GetStop() == nil {
-		t.Errorf("a folder must bring its stop and then fail, and gave %v", err)
-	}
-	if !bytes.Equal(must(to.inService(ctx)).GetKey(), wantKey) {
-		t.Error("the failed import has left the users' hashes behind, and a later one may find other users here")
-	}
-	job.Into = to.Cluster
-	if must(job.FromFolder(ctx, from.dir)); len(must(to.inService(ctx)).GetWithdrawals()) != 1 {
-		t.Error("after the upgrade, the folder brings no withdrawal")
-	}
+	bubble.Test(t, func(t *testing.T) {
+		ctx, from, to := t.Context(), start(t, t.TempDir()), start(t, t.TempDir())
+		job := Import{Into: to.withOldNode(t), Timeout: time.Minute}
+		if err := job.check(ctx, from.Cluster); err != nil {
+			t.Errorf("with no withdrawal: %v", err)
+		}
+		must(from.admin.Stop(ctx, admin.Author{}))
+		from.record(ctx, from.token(ctx))
+		must(0, from.admin.Inherit(ctx, &pb.InheritRequest{Withdrawals: []*pb.SavedWithdrawal{{Plan: "heavy", Version: "v7"}}}))
+		if got, err := job.FromCluster(ctx, from.Cluster); !errors.Is(err, errOldLedger) || got.Added > 0 {
+			t.Fatalf("a running cluster gave %+v, %v", got, err)
+		}
+		wantKey := token.Succeed(must(from.inService(ctx)).GetKey(), must(to.inService(ctx)).GetKey())
+		must(0, from.server.Close())
+		if _, err := job.FromFolder(ctx, from.dir); !errors.Is(err, errOldLedger) || must(to.inService(ctx)).GetControls().GetStop() == nil {
+			t.Errorf("a folder must bring its stop and then fail, and gave %v", err)
+		}
+		if !bytes.Equal(must(to.inService(ctx)).GetKey(), wantKey) {
+			t.Error("the failed import has left the users' hashes behind, and a later one may find other users here")
+		}
+		job.Into = to.Cluster
+		if must(job.FromFolder(ctx, from.dir)); len(must(to.inService(ctx)).GetWithdrawals()) != 1 {
+			t.Error("after the upgrade, the folder brings no withdrawal")
+		}
+	})
 }
 
 func TestNoLeaseHashesUsersInTheOldWayOnceAnImportHasEnded(t *testing.T) {
-	t.Parallel()
-	ctx, from, to := t.Context(), start(t, t.TempDir()), start(t, t.TempDir())
-	must(to.admin.Apply(ctx, admin.Author{}, []byte(testConfig)))
-	client := peer.StartClient(peer.ClientConfig{
-		Relays: []string{to.server.RelayAddr()}, Chooser: choose.NewChooser(1), Meter: meter.NewClient(1), Logger: slog.New(slog.DiscardHandler), OnGates: func([]peer.Gate) {},
+	bubble.Test(t, func(t *testing.T) {
+		ctx, from, to := t.Context(), start(t, t.TempDir()), start(t, t.TempDir())
+		must(to.admin.Apply(ctx, admin.Author{}, []byte(testConfig)))
+		client := peer.StartClient(peer.ClientConfig{
+			Relays: []string{to.server.RelayAddr()}, Chooser: choose.NewChooser(1), Meter: meter.NewClient(1), Logger: slog.New(slog.DiscardHandler), OnGates: func([]peer.Gate) {},
+		})
+		defer client.Close()
+		for client.Signer() == nil {
+			time.Sleep(time.Millisecond)
+		}
+		old := must(to.inService(ctx)).GetKey()
+		must(0, from.server.Close())
+		must(Import{Into: to.Cluster, Timeout: time.Minute}.FromFolder(ctx, from.dir))
+		if leased := client.Stats().Expires > mono.Now(); leased && client.Signer().HasKey(old) {
+			t.Error("a client still gives returning users other hashes")
+		}
 	})
-	defer client.Close()
-	for client.Signer() == nil {
-		time.Sleep(time.Millisecond)
-	}
-	old := must(to.inService(ctx)).GetKey()
-	must(0, from.server.Close())
-	must(Import{Into: to.Cluster, Timeout: time.Minute}.FromFolder(ctx, from.dir))
-	if leased := client.Stats().Expires > mono.Now(); leased && client.Signer().HasKey(old) {
-		t.Error("a client still gives returning users other hashes")
-	}
 }
 
 // withOldController lists one more controller, which lacks the calls that 0.4 lacks.
@@ -154,20 +159,21 @@ func (s single) withOldController(t *testing.T) *Cluster {
 }
 
 func TestNoImportSucceedsBesideAControllerThatWouldDropWhatPlansHaveLearned(t *testing.T) {
-	t.Parallel()
-	ctx, from, to := t.Context(), start(t, t.TempDir()), start(t, t.TempDir())
-	must(from.admin.Apply(ctx, admin.Author{}, []byte(testConfig)))
-	must(0, from.admin.Inherit(ctx, new(pb.InheritRequest))) // It saves the plan.
-	must(from.admin.Stop(ctx, admin.Author{}))
-	for source, target := range map[*Cluster]*Cluster{from.withOldController(t): to.Cluster, from.Cluster: to.withOldController(t)} {
-		if _, err := (Import{Into: target, Timeout: time.Minute}).FromCluster(ctx, source); !errors.Is(err, errOldController) {
-			t.Fatalf("a running cluster gave %v", err)
+	bubble.Test(t, func(t *testing.T) {
+		ctx, from, to := t.Context(), start(t, t.TempDir()), start(t, t.TempDir())
+		must(from.admin.Apply(ctx, admin.Author{}, []byte(testConfig)))
+		must(0, from.admin.Inherit(ctx, new(pb.InheritRequest))) // It saves the plan.
+		must(from.admin.Stop(ctx, admin.Author{}))
+		for source, target := range map[*Cluster]*Cluster{from.withOldController(t): to.Cluster, from.Cluster: to.withOldController(t)} {
+			if _, err := (Import{Into: target, Timeout: time.Minute}).FromCluster(ctx, source); !errors.Is(err, errOldController) {
+				t.Fatalf("a running cluster gave %v", err)
+			}
 		}
-	}
-	must(from.inService(ctx))
-	must(0, from.server.Close())
-	_, err := Import{Into: to.withOldController(t), Timeout: time.Minute}.FromFolder(ctx, from.dir)
-	if !errors.Is(err, errOldController) || must(to.inService(ctx)).GetControls().GetStop() == nil {
-		t.Errorf("a folder must bring its stop and then fail, and gave %v", err)
-	}
+		must(from.inService(ctx))
+		must(0, from.server.Close())
+		_, err := Import{Into: to.withOldController(t), Timeout: time.Minute}.FromFolder(ctx, from.dir)
+		if !errors.Is(err, errOldController) || must(to.inService(ctx)).GetControls().GetStop() == nil {
+			t.Errorf("a folder must bring its stop and then fail, and gave %v", err)
+		}
+	})
 }

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/bubble"
 	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/ops/admin"
 	"github.com/lanternfeed/ebb/internal/ops/server"
@@ -70,8 +71,7 @@ func TestAllThatAClusterHoldsSurvivesItsImportAndARestart(t *testing.T) {
 			return i.FromFolder(ctx, from.dir)
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		bubble.Run(t, name, func(t *testing.T) {
 			ctx, from, to := t.Context(), start(t, t.TempDir()), start(t, t.TempDir())
 			must(from.admin.Apply(ctx, admin.Author{}, []byte(testConfig)))
 			must(from.admin.Limit(ctx, admin.Author{}, 0.4))
@@ -101,55 +101,58 @@ func TestAllThatAClusterHoldsSurvivesItsImportAndARestart(t *testing.T) {
 }
 
 func TestTwoCopiesOfASingleNodeThatHaveBothRunAreMerged(t *testing.T) {
-	t.Parallel()
-	ctx, first, copied := t.Context(), start(t, t.TempDir()), t.TempDir()
-	first.record(ctx, first.token(ctx))
-	must(0, errors.Join(first.server.Close(), os.CopyFS(copied, os.DirFS(first.dir))))
-	first, second := start(t, first.dir), start(t, copied)
-	for config, s := range map[string]single{testConfig: first, "pools: {}": second} {
-		must(s.admin.Apply(ctx, admin.Author{}, []byte(config)))
-		s.record(ctx, s.token(ctx))
-	}
-	must(second.admin.Stop(ctx, admin.Author{}))
-	job, key := Import{Into: first.Cluster, Timeout: time.Minute}, must(first.inService(ctx)).GetKey()
-	if _, err := job.FromFolder(ctx, t.TempDir()); !errors.Is(err, ErrNoFolder) {
-		t.Errorf("an empty folder: %v", err)
-	}
-	if _, err := job.FromFolder(ctx, second.dir); err == nil {
-		t.Error("a folder in use was imported")
-	}
-	must(0, second.server.Close())
-	if got := must(job.FromFolder(ctx, second.dir)); got != (Result{Cluster: first.ID.String(), Added: 1, KeptConfig: true, Stopped: true, Limit: 1}) {
-		t.Errorf("got %+v", got)
-	}
-	if outcomes := first.server.Stats().Ledger.GetOutcomes(); outcomes != 3 || !bytes.Equal(key, must(first.inService(ctx)).GetKey()) {
-		t.Errorf("it has %d outcomes, or another key", outcomes)
-	}
+	bubble.Test(t, func(t *testing.T) {
+		ctx, first, copied := t.Context(), start(t, t.TempDir()), t.TempDir()
+		first.record(ctx, first.token(ctx))
+		must(0, errors.Join(first.server.Close(), os.CopyFS(copied, os.DirFS(first.dir))))
+		first, second := start(t, first.dir), start(t, copied)
+		for config, s := range map[string]single{testConfig: first, "pools: {}": second} {
+			must(s.admin.Apply(ctx, admin.Author{}, []byte(config)))
+			s.record(ctx, s.token(ctx))
+		}
+		must(second.admin.Stop(ctx, admin.Author{}))
+		job, key := Import{Into: first.Cluster, Timeout: time.Minute}, must(first.inService(ctx)).GetKey()
+		if _, err := job.FromFolder(ctx, t.TempDir()); !errors.Is(err, ErrNoFolder) {
+			t.Errorf("an empty folder: %v", err)
+		}
+		if _, err := job.FromFolder(ctx, second.dir); err == nil {
+			t.Error("a folder in use was imported")
+		}
+		must(0, second.server.Close())
+		if got := must(job.FromFolder(ctx, second.dir)); got != (Result{Cluster: first.ID.String(), Added: 1, KeptConfig: true, Stopped: true, Limit: 1}) {
+			t.Errorf("got %+v", got)
+		}
+		if outcomes := first.server.Stats().Ledger.GetOutcomes(); outcomes != 3 || !bytes.Equal(key, must(first.inService(ctx)).GetKey()) {
+			t.Errorf("it has %d outcomes, or another key", outcomes)
+		}
+	})
 }
 
 func TestASourceWhoseControllerNamesNoLedgerIsLeftAsItWas(t *testing.T) {
-	t.Parallel()
-	s := must(server.Start(server.Config{Controller: true, Bootstrap: true, DataDir: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}))
-	defer s.Close()
-	from := must(Find(t.Context(), transport.Config{}, []string{s.Addr()}))
-	defer from.Close()
-	if _, err := (Import{Into: start(t, t.TempDir()).Cluster, Timeout: time.Minute}).FromCluster(t.Context(), from); err == nil {
-		t.Error("it was imported without its records")
-	}
-	must(from.inService(t.Context()))
+	bubble.Test(t, func(t *testing.T) {
+		s := must(server.Start(server.Config{Controller: true, Bootstrap: true, DataDir: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}))
+		defer s.Close()
+		from := must(Find(t.Context(), transport.Config{}, []string{s.Addr()}))
+		defer from.Close()
+		if _, err := (Import{Into: start(t, t.TempDir()).Cluster, Timeout: time.Minute}).FromCluster(t.Context(), from); err == nil {
+			t.Error("it was imported without its records")
+		}
+		must(from.inService(t.Context()))
+	})
 }
 
 func TestUsersKeepTheirHashesIfEachRoleHadItsOwnFolder(t *testing.T) {
-	t.Parallel()
-	ctx, from, to, apart := t.Context(), start(t, t.TempDir()), start(t, t.TempDir()), t.TempDir()
-	must(to.admin.Apply(ctx, admin.Author{}, []byte(testConfig)))
-	user := from.user(ctx)
-	from.record(ctx, from.token(ctx))
-	must(0, errors.Join(from.server.Close(), os.Rename(filepath.Join(from.dir, "ledger"), filepath.Join(apart, "ledger"))))
-	for _, dir := range []string{apart, from.dir} {
-		must(Import{Into: to.Cluster, Timeout: time.Minute}.FromFolder(ctx, dir))
-	}
-	if got, want := to.user(ctx), user; got != want {
-		t.Errorf("the user %x has become %x", want, got)
-	}
+	bubble.Test(t, func(t *testing.T) {
+		ctx, from, to, apart := t.Context(), start(t, t.TempDir()), start(t, t.TempDir()), t.TempDir()
+		must(to.admin.Apply(ctx, admin.Author{}, []byte(testConfig)))
+		user := from.user(ctx)
+		from.record(ctx, from.token(ctx))
+		must(0, errors.Join(from.server.Close(), os.Rename(filepath.Join(from.dir, "ledger"), filepath.Join(apart, "ledger"))))
+		for _, dir := range []string{apart, from.dir} {
+			must(Import{Into: to.Cluster, Timeout: time.Minute}.FromFolder(ctx, dir))
+		}
+		if got, want := to.user(ctx), user; got != want {
+			t.Errorf("the user %x has become %x", want, got)
+		}
+	})
 }
