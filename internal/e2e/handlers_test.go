@@ -26,6 +26,7 @@ import (
 	"github.com/lanternfeed/ebb/ebbgrpc"
 	"github.com/lanternfeed/ebb/gate"
 	"github.com/lanternfeed/ebb/internal/base/bubble"
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/ops/server"
 	"github.com/lanternfeed/ebb/lane"
 	"github.com/lanternfeed/ebb/transport"
@@ -206,6 +207,7 @@ func (h hooked) until(what, want string, reason ebb.Reason, plan func(context.Co
 }
 
 func TestCallsGoAsTheyDoUnderGRPC(t *testing.T) {
+	slowtest.Sweep(t)
 	bubble.Test(t, func(t *testing.T) {
 		outer, inner := serverNote("outer"), serverNote("inner")
 		callers := []grpc.UnaryClientInterceptor{clientNote("outer"), clientNote("inner")}
@@ -266,6 +268,7 @@ func TestCallsGoAsTheyDoUnderGRPC(t *testing.T) {
 }
 
 func TestInterceptorsCannotHideOrRetryAFailure(t *testing.T) {
+	slowtest.Sweep(t)
 	bubble.Test(t, func(t *testing.T) {
 		h := startHooked(t, func(ctx context.Context, method string, in, out any, cc *grpc.ClientConn, next grpc.UnaryInvoker, opts ...grpc.CallOption) error {
 			opts = append(opts, grpc.UseCompressor(gzip.Name))

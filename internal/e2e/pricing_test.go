@@ -11,6 +11,7 @@ import (
 
 	"github.com/lanternfeed/ebb/gate"
 	"github.com/lanternfeed/ebb/internal/base/bubble"
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/ops/admin"
 	"github.com/lanternfeed/ebb/internal/ops/server"
 	"github.com/lanternfeed/ebb/transport"
@@ -109,6 +110,7 @@ func TestAServiceWhosePricingHangsLosesOnlyItsOwnTerms(t *testing.T) {
 
 // A controller that was short of CPU used to end every lease, once one round of all its pricing took over two seconds.
 func TestLeasesHoldHoweverLongAllPricingTakesTogether(t *testing.T) {
+	slowtest.Sweep(t)
 	bubble.Test(t, func(t *testing.T) {
 		c := startSlowPricing(t)
 		var others []string

@@ -15,6 +15,7 @@ import (
 )
 
 func TestAGateAnnouncesAChangeOfItsCores(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	if slowtest.RanApart(t) { // It changes GOMAXPROCS.
 		return
