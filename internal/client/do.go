@@ -8,6 +8,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/base/failure"
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/base/pulse"
+	"github.com/lanternfeed/ebb/internal/base/spelling"
 	"github.com/lanternfeed/ebb/internal/client/choose"
 	"github.com/lanternfeed/ebb/internal/client/place"
 	"github.com/lanternfeed/ebb/internal/client/room"
@@ -33,6 +34,7 @@ func Do[T any](ctx context.Context, c *Client, in choose.Input, arrived time.Tim
 	if !arrived.IsZero() {
 		start = now.Add(-max(0, time.Since(arrived)))
 	}
+	in.User = spelling.Integer(in.User) // Or a user whose id has passed through a float would escape the holdout.
 	in.Deadline = deadline(ctx, in.Deadline, now.Sub(start))
 	in.Has = func(plan string) bool { return plans.named(plan) != nil }
 	in.Barred = c.script.Barred != nil && c.script.Barred(ctx)

@@ -35,3 +35,18 @@ func TestAnExcludedRequestIsMeasuredApartFromItsEndpoint(t *testing.T) {
 		t.Errorf("the leader is told %v", r)
 	}
 }
+
+func TestAUserWhoseIDHasPassedThroughAFloatIsTheSameUser(t *testing.T) {
+	var got uint16
+	c := Start(Config{Script: script.Script{Decide: func(in *choose.Input) choose.Decision {
+		got = in.Cohort(0)
+		return choose.Decision{Reason: choose.LowValue}
+	}}})
+	t.Cleanup(c.Close)
+	for _, user := range []string{"1234", "1234\n", " 1234.0", "1.234E3"} {
+		_, _ = Do(t.Context(), c, choose.Input{User: user}, time.Time{}, func(context.Context) (string, error) { return "", nil }, nil)
+		if want := (&choose.Input{User: "1234"}).Cohort(0); got != want {
+			t.Errorf("%q is in the cohort %d, and not in %d", user, got, want)
+		}
+	}
+}

@@ -277,9 +277,7 @@ func TestAFeatureThatWouldBeIgnoredIsNamedInTheResult(t *testing.T) {
 func TestANameThatCouldEscapeItsLimitGetsNoPlan(t *testing.T) {
 	a := connect(t, start(t, ebbtest.Enhanced(t, "heavy", echo{})))
 	for id, c := range []struct{ endpoint, user, segment, want string }{
-		{"[home]", "u", "", "the endpoint is"},
-		{"home", "1234.0", "", "the user is"},
-		{"home", "u", "[b'minors']", "the segment is"},
+		{"h\x00o\x00m\x00e\x00", "u", "", "the endpoint is"},
 		{"home", "u", "ni\xf1os", "the segment is"},
 	} {
 		a.send(newFrame(beginFrame, int64(id+1)).int(0).int(0).int(0).int(0).text(c.endpoint).text(c.user).text(c.segment).text("").
@@ -287,6 +285,17 @@ func TestANameThatCouldEscapeItsLimitGetsNoPlan(t *testing.T) {
 		if result := string(a.expect(resultFrame).rest); !strings.Contains(result, c.want) || !strings.Contains(result, "excluded") {
 			t.Errorf("%+v: the result is %q", c, result)
 		}
+	}
+}
+
+func TestAnyTextIsAName(t *testing.T) {
+	server := start(t, ebbtest.Enhanced(t, "heavy", echo{}))
+	for _, name := range []string{"[18-24]", "'90s", "shop.Ranker@2", "[GET] /home", `"\xfe\x9c`, "1234.0"} {
+		a := connect(t, server)
+		a.send(newFrame(beginFrame, 1).int(0).int(0).int(0).int(0).text(name).text(name).text(name).text("").
+			length(1).text("heavy").length(0).length(0).text("").length(0))
+		a.expect(holdFrame)
+		a.expect(runFrame)
 	}
 }
 

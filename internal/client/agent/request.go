@@ -113,14 +113,13 @@ func (r *request) readFeatures(in *reader) {
 
 // checkNames excludes a request that has any bad field.
 func (r *request) checkNames() {
-	check := func(field, text string, by func(string) error) {
-		if err := by(text); err != nil {
+	check := func(field, text string) {
+		if err := client.CheckName(text); err != nil {
 			r.badField = fmt.Errorf("the %s is %+.64q: %w", field, text, err)
 		}
 	}
-	check("endpoint", r.stated.Endpoint, client.CheckName)
-	check("segment", r.stated.Segment, client.CheckName)
-	check("user", r.stated.User, client.CheckUser)
+	check("endpoint", r.stated.Endpoint)
+	check("segment", r.stated.Segment)
 	if r.badField != nil {
 		r.stated.Exclude = true
 		r.toldOfBadField.Do(func() { go r.log.Warn("a request got no plan", "error", r.badField) })

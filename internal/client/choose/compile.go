@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/spelling"
@@ -140,7 +139,9 @@ func Compile(t *pb.Terms) *Compiled {
 			s = &pb.SegmentTerms{Name: s.Name, Skip: 1}
 		}
 		insert(&c.segments, s.Name, &segment{s, i})
-		c.respelt[spelling.Key(s.Name)] = find(&c.segments, s.Name)
+		key := spelling.Key(s.Name)
+		c.respelt[key] = find(&c.segments, s.Name)
+		c.respelt[spelling.Integer(key)] = cmp.Or(c.respelt[spelling.Integer(key)], c.respelt[key])
 	}
 	if c.others = find(&c.segments, ""); c.others == nil {
 		c.others = &segment{SegmentTerms: &pb.SegmentTerms{Skip: 1}}
@@ -153,8 +154,16 @@ func (c *Compiled) segment(name string) *segment {
 	if s := find(&c.segments, name); s != nil {
 		return s
 	}
-	key := spelling.Key(name)
-	return cmp.Or(c.respelt[key], c.respelt[strings.TrimSuffix(key, ".0")], c.others) // A float prints 7 as 7.0.
+	strictest := c.respelt[spelling.Key(name)]
+	if strictest != nil {
+		return strictest
+	}
+	for reading := range spelling.Readings(name) {
+		if s := c.respelt[reading]; s != nil && (strictest == nil || cmp.Or(cmp.Compare(s.Skip, strictest.Skip), cmp.Compare(s.Bar, strictest.Bar)) > 0) {
+			strictest = s
+		}
+	}
+	return cmp.Or(strictest, c.others)
 }
 
 func priceOf(price float64, closed bool) float64 {

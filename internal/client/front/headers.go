@@ -78,10 +78,10 @@ func (v *visitor) describe(c *call) (req ebb.Request, timeout time.Duration, err
 		switch name[len(headerPrefix):] {
 		case "User":
 			req.User, err = only(values)
-			err = cmp.Or(err, client.CheckUser(req.User))
+			req.User = once(req.User)
 		case "Segment":
 			req.Segment, err = only(values)
-			err = cmp.Or(err, client.CheckName(req.Segment))
+			req.Segment, err = once(req.Segment), cmp.Or(err, client.CheckName(req.Segment))
 		case "Shard":
 			req.Shard, err = only(values)
 		case "Size":
@@ -114,12 +114,18 @@ func (v *visitor) describe(c *call) (req ebb.Request, timeout time.Duration, err
 
 func isControl(r rune) bool { return r != '\t' && unicode.IsControl(r) }
 
-// only takes a list as repeated headers, which a proxy may have joined with commas.
-func only(values []string) (string, error) {
-	values = strings.Split(strings.Join(values, ","), ",")
-	for i := range values {
-		values[i] = strings.TrimSpace(values[i])
+// once undoes the work of a proxy that has joined two copies of a header.
+func once(value string) string {
+	first, _, _ := strings.Cut(value, ",")
+	for item := range strings.SplitSeq(value, ",") {
+		if strings.TrimSpace(item) != strings.TrimSpace(first) {
+			return value
+		}
 	}
+	return first
+}
+
+func only(values []string) (string, error) {
 	if slices.Min(values) != slices.Max(values) {
 		return "", errors.New("want one value")
 	}

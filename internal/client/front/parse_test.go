@@ -73,16 +73,19 @@ func TestHeadersCountOnlyFromLoopbackOrAClient(t *testing.T) {
 	}
 }
 
-func TestAUserOrSegmentThatCouldEscapeItsLimitIsRefused(t *testing.T) {
+func TestAUserOrSegmentIsAnyOneText(t *testing.T) {
 	for _, name := range []string{"Ebb-User", "Ebb-Segment"} {
-		describe := func(value string) (ebb.Request, error) {
-			req, _, err := (&visitor{trusted: true}).describe(&call{route: &route{}, header: http.Header{name: {value}}})
+		describe := func(values ...string) (ebb.Request, error) {
+			req, _, err := (&visitor{trusted: true}).describe(&call{route: &route{}, header: http.Header{name: values}})
 			return req, err
 		}
-		for _, value := range []string{`["minors"]`, `"minors"`, `b'minors'`, "minors, adults", "minors,"} {
-			if _, err := describe(value); err == nil || !strings.Contains(err.Error(), name) {
-				t.Errorf("%s: %s gives %v", name, value, err)
+		for _, value := range []string{"[18-24]", "[18, 25)", "'90s", "CN=a,OU=b"} {
+			if req, err := describe(value); err != nil || req.User+req.Segment != value {
+				t.Errorf("%s: %s gives %+v and %v", name, value, req, err)
 			}
+		}
+		if _, err := describe("minors", "adults"); err == nil || !strings.Contains(err.Error(), name) {
+			t.Errorf("%s, with two values, gives %v", name, err)
 		}
 		if req, err := describe("minors, minors"); err != nil || req.User+req.Segment != "minors" {
 			t.Errorf("%s, given twice and joined, gives %+v and %v", name, req, err)

@@ -2,6 +2,7 @@ package policy
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -140,5 +141,19 @@ func TestASuccessorKnowsThatSegmentsWereWithdrawnTogether(t *testing.T) {
 	w.segment = func() string { return "late" }
 	if w.run(2 * time.Second); named(w.out.Terms.Segments, "late") == nil || w.gets("late") {
 		t.Error("the plan came back once the segment had room")
+	}
+}
+
+func TestASegmentsOwnTermsKeepTheLimitOfWhatItStandsFor(t *testing.T) {
+	t.Parallel()
+	skips := map[string]bool{"7.0": true, "7.00": true, "1.2E7": true, "adults, 7": true, "9": true, "7.5": false, "12000000.0": false}
+	w := withModels(t, twoModels+"segments: {'7': {max_coverage: 0%}, '12000000': {max_coverage: 0%}, '9.0': {max_coverage: 0%}, '12000000.0': {max_coverage: 50%}}")
+	names := slices.Sorted(maps.Keys(skips))
+	w.rate, w.segment = 300, func() string { return names[w.random.IntN(len(names))] }
+	w.run(3 * time.Second)
+	for name, want := range skips {
+		if terms := named(w.out.Terms.Segments, name); terms == nil || (terms.Skip == 1) != want {
+			t.Errorf("%s has the terms %v", name, terms)
+		}
 	}
 }

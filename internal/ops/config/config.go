@@ -144,12 +144,21 @@ func (c *Config) Endpoint(name string) Endpoint {
 	return e
 }
 
-// MaxCoverage returns the most of a segment's requests that may attempt a plan.
+// MaxCoverage returns the most of a segment's requests that may attempt a plan. One that is
+// not listed has the lowest limit of those that it may stand for.
 func (c *Config) MaxCoverage(segment string) float64 {
 	if s, ok := find(c.Segments, func(s Segment) bool { return spelling.Same(s.Name, segment) }); ok {
 		return s.MaxCoverage
 	}
-	return 1
+	most := 1.0
+	for reading := range spelling.Readings(segment) {
+		for _, s := range c.Segments {
+			if s.MaxCoverage < most && spelling.Integer(spelling.Key(s.Name)) == reading {
+				most = s.MaxCoverage
+			}
+		}
+	}
+	return most
 }
 
 func find[T any](list []T, match func(T) bool) (found T, ok bool) {
