@@ -51,6 +51,10 @@ Releasing the reply at once, while the plan runs on, was rejected by reasoning. 
 
 **One unclosed HTTP body stopped every plan for good.** A loan now ends with its context, which closes the connection. A detached context may never end, so a body that has become unreachable is closed too. A time limit on loans was rejected: the connection would stay taken, and plans would leak one more at each try.
 
+**In Java a later outcome beat the first**, for 60 to 1,500 of 1,500, when a killed sibling had left 95,000. Before it sends a batch, a client reads what others have left. It gave that a flat second, though its other waits go on while reading does, as Python's all do. They now share one loop.
+
+**The default spool.** It was held to the rule for `/tmp`, where anyone can take a name. So a link to a volume, or a volume of another owner, was passed over in silence for a folder that the container loses. Under the user's home it is now taken as it is, and one that exists and cannot be written is logged. Setting `EBB_SPOOL` stranded what the default held, so every default is now read. The cost is that `EBB_SPOOL` alone no longer keeps a test's mock ledger from the account's outcomes: set `XDG_STATE_HOME` too.
+
 ## Not done
 
 `ebb.Read` and Python's `ebb.read` wrap a client that Ebb cannot see, so they still judge by the context or the task. Making them the plan's own would have deleted `detached.go` and `_flights.py`. But a program for 0.5 that shares such a read would then fail requests after an upgrade, with no warning.

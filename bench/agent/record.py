@@ -37,6 +37,7 @@ logging.disable()
 with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as work, socket.socket() as no_agent:
     no_agent.bind(("127.0.0.1", 0))
     os.environ.update(EBB_AGENT=f"127.0.0.1:{no_agent.getsockname()[1]}", EBB_SPOOL=work + "/java")
+    os.environ["XDG_STATE_HOME"] = work  # Or this machine's own outcomes would be sent.
     sources = [Path("bench/agent/Recording.java"), *Path("clients/java/src/main").rglob("*.java")]
     subprocess.run(["javac", "-d", work, *sources], check=True)
     subprocess.run(["java", "-cp", work, "Recording"], check=True, stderr=subprocess.DEVNULL)

@@ -60,7 +60,7 @@ func startDrivers(t testing.TB, relay string, agent func() string) map[string]dr
 }
 
 func clientEnv(t testing.TB, agent string) []string {
-	return []string{"EBB_AGENT=" + agent, "EBB_SPOOL=" + t.TempDir(), "PYTHONPATH=../../clients/python/src"}
+	return []string{"EBB_AGENT=" + agent, "EBB_SPOOL=" + t.TempDir(), "XDG_STATE_HOME=" + t.TempDir(), "PYTHONPATH=../../clients/python/src"}
 }
 
 // javaProgram compiles the Java client, and returns the command that runs one of its test classes.

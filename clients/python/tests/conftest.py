@@ -10,6 +10,7 @@ import pytest
 
 import ebb
 from ebb import _wire
+from ebb.outcomes import _folder
 
 PATIENCE = 20  # It only ends a test that has failed.
 SCOPE = 77
@@ -77,6 +78,8 @@ def temporary(monkeypatch):
 @pytest.fixture(autouse=True)
 def spool(tmp_path, monkeypatch, temporary):
     monkeypatch.setenv("EBB_SPOOL", str(tmp_path))
+    monkeypatch.setenv("XDG_STATE_HOME", str(temporary / "state"))
+    monkeypatch.setattr(_folder, "_VAR_TMP", str(temporary / "var"))
     return tmp_path
 
 

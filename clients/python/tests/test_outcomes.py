@@ -629,6 +629,27 @@ def test_the_default_spool_outlasts_the_temporary_folder(ledger, tmp_path, tempo
     assert recorder.close() and ledger.tokens == ["kept"]
 
 
+@pytest.mark.parametrize("home", ["can be written", "cannot"])
+def test_what_a_default_spool_holds_is_sent_once_another_is_stated(ledger, tmp_path, unstated, monkeypatch, home):
+    if home == "cannot":
+        (tmp_path / "home").touch()
+    leave("kept")
+    monkeypatch.setenv("EBB_SPOOL", str(tmp_path / "volume"))
+    assert Outcomes(ledger.url).close() and ledger.tokens == ["kept"]
+
+
+def test_the_default_spool_may_be_a_link_to_a_volume(tmp_path, unstated, monkeypatch, caplog):
+    link, volume = tmp_path / "home/.local/state/ebb/outcomes", tmp_path / "volume"
+    link.parent.mkdir(parents=True)
+    link.symlink_to(volume)
+    leave("before it is mounted")
+    assert str(link) in caplog.text
+    volume.mkdir()
+    leave("kept")
+    monkeypatch.setenv("EBB_SPOOL", str(volume))
+    assert len(list(volume.iterdir())) == 1 and len(_folder.Folder().files()) == 2
+
+
 @pytest.mark.parametrize("stated", [False, True])
 def test_what_0_5_left_in_the_temporary_folder_is_sent_first(ledger, spool, temporary, unstated, monkeypatch, stated):
     monkeypatch.setattr(_sender, "_DISK_WITHIN", PATIENCE)

@@ -149,15 +149,16 @@ if hasattr(os, "register_at_fork"):
 
 class _Place(NamedTuple):
     path: str
-    stated: bool = False  # by the user. Any other must be a folder of the user's own.
+    stated: bool = False  # by the user
+    public: bool = False  # Any user can take its name, so it must be a folder of this one's own, and no link.
 
     def folders(self, *, make: bool = False) -> Iterator[str]:
         if make:
-            os.makedirs(self.path if self.stated else os.path.dirname(self.path), 0o700, exist_ok=True)
-        if self.stated:
+            os.makedirs(os.path.dirname(self.path) if self.public else self.path, 0o700, exist_ok=True)
+        if not self.public:
             yield self.path
             return
-        for taken in itertools.count():  # Any user can take a name in a temporary folder.
+        for taken in itertools.count():
             path = self.path + (f".{taken}" if taken else "")
             if make:
                 with contextlib.suppress(FileExistsError):
@@ -168,7 +169,7 @@ class _Place(NamedTuple):
     def files(self) -> Iterator[tuple[int, str]]:
         """Gives each with the time of its last record. Where anyone may write, it takes only this user's."""
         with contextlib.suppress(FileNotFoundError if self.stated else OSError):
-            for folder in self.folders():
+            for folder in map(os.path.realpath, self.folders()):  # Two places may be one folder.
                 public = os.stat(folder).st_mode & _OPEN_TO_ALL
                 for name in filter(None, map(_SPOOL_FILE.fullmatch, os.listdir(folder))):
                     with contextlib.suppress(FileNotFoundError):
@@ -180,18 +181,16 @@ class _Place(NamedTuple):
 class Folder:
     """EBB_SPOOL, or else the first of the user's state folder, /var/tmp and the temporary folder that can be written.
 
-    The last was the default up to 0.5, so its files are sent in any case.
+    Files in any of them are sent, whichever is in use.
     """
 
     def __init__(self) -> None:
         own = f"ebb-outcomes-{_user()}"
-        self._temporary = _Place(os.path.join(_temporary(), own))
-        if stated := os.environ.get("EBB_SPOOL"):
-            self._to_write = [_Place(os.path.abspath(stated), stated=True)]
-        else:
-            state = os.environ.get("XDG_STATE_HOME") or os.path.expanduser("~/.local/state")
-            lasting = os.path.join(state, "ebb", "outcomes"), os.path.join(_VAR_TMP, own)
-            self._to_write = [*(_Place(path) for path in lasting if os.path.isabs(path)), self._temporary]
+        state = os.environ.get("XDG_STATE_HOME") or os.path.expanduser("~/.local/state")
+        self._defaults = [_Place(os.path.join(state, "ebb", "outcomes"))] if os.path.isabs(state) else []
+        self._defaults += [_Place(os.path.join(each, own), public=True) for each in (_VAR_TMP, _temporary())]
+        stated = os.environ.get("EBB_SPOOL")
+        self._to_write = [_Place(os.path.abspath(stated), stated=True)] if stated else self._defaults
         self._warned = False
 
     def new_file(self) -> File:
@@ -201,17 +200,24 @@ class Folder:
 
         *better, last = self._to_write
         for place in better:
-            with contextlib.suppress(OSError):
+            try:
                 return new_in(place)
+            except OSError as error:
+                if os.path.lexists(place.path):
+                    self._warn("ebb: outcomes wait elsewhere, after %s. Set EBB_SPOOL", error)
         file = new_in(last)
-        if better and not self._warned:
-            self._warned = True
-            log(logging.WARNING, "ebb: outcomes wait in %s, which a restart may empty. Set EBB_SPOOL", last.path)
+        if better:
+            self._warn("ebb: outcomes wait in %s, which a restart may empty. Set EBB_SPOOL", last.path)
         return file
+
+    def _warn(self, message: str, about: object) -> None:
+        if not self._warned:
+            self._warned = True
+            log(logging.WARNING, message, about)
 
     def files(self) -> list[str]:
         """Lists the files by their last records."""
-        found = {file for place in (*self._to_write, self._temporary) for file in place.files()}
+        found = {file for place in {*self._to_write, *self._defaults} for file in place.files()}
         return [path for _, path in sorted(found)]
 
 

@@ -43,10 +43,14 @@ final class Leftovers {
 
   /** Waits until earlier processes' values are known, unless no batch is read for stall nanoseconds. */
   void awaitKnown(long stall) throws InterruptedException {
-    for (long wait = stall; wait > 0 && !known.await(wait, TimeUnit.NANOSECONDS); ) {
+    awaitReading(known, stall);
+    known.countDown(); // Nobody waits twice for a disk that hangs.
+  }
+
+  private void awaitReading(CountDownLatch done, long stall) throws InterruptedException {
+    for (long wait = stall; wait > 0 && !done.await(wait, TimeUnit.NANOSECONDS); ) {
       wait = moved() + stall - System.nanoTime();
     }
-    known.countDown(); // Nobody waits twice for a disk that hangs.
   }
 
   /** Reads what others had left when a batch was recorded. Nobody waits twice for a disk that hangs. */
@@ -64,7 +68,7 @@ final class Leftovers {
         done.countDown();
       }
     }, noThread -> done.countDown());
-    done.await(stall, TimeUnit.NANOSECONDS);
+    awaitReading(done, stall);
   }
 
   /** Lifts the pace, and waits for a new try of all files, unless no batch comes back for stall nanoseconds. */

@@ -1,5 +1,6 @@
 package io.github.lanternfeed.ebb;
 
+import io.github.lanternfeed.ebb.SpoolPlace.Kind;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.InvalidPathException;
@@ -13,8 +14,8 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
- * EBB_SPOOL, or else the first of the user's state folder, /var/tmp and the temporary folder that can be written. The
- * last was the default up to 0.5, so its files are sent in any case.
+ * EBB_SPOOL, or else the first of the user's state folder, /var/tmp and the temporary folder that can be written.
+ * Files in any of them are sent, whichever is in use.
  */
 final class SpoolFolder {
   private static final SpoolFolder OF_THIS_PROCESS =
@@ -26,7 +27,7 @@ final class SpoolFolder {
   private final FirstValues firstValues = new FirstValues();
 
   SpoolFolder(Path path, boolean stated) {
-    toWrite = List.of(new SpoolPlace(path, stated));
+    toWrite = List.of(new SpoolPlace(path, stated ? Kind.STATED : Kind.PUBLIC));
     toRead = toWrite;
   }
 
@@ -42,26 +43,27 @@ final class SpoolFolder {
 
   static SpoolFolder of(Map<String, String> environment, Path varTmp, Path temporary) {
     String own = "ebb-outcomes-" + System.getProperty("user.name").replaceAll("\\W", "_");
-    SpoolPlace old = new SpoolPlace(temporary.resolve(own), false);
-    String setting = environment.getOrDefault("EBB_SPOOL", "");
-    if (!setting.isBlank()) {
-      SpoolPlace stated = new SpoolPlace(Path.of(setting), true);
-      return new SpoolFolder(List.of(stated), List.of(stated, old));
-    }
+    SpoolPlace old = new SpoolPlace(temporary.resolve(own), Kind.PUBLIC);
     String home = environment.getOrDefault("HOME", System.getProperty("user.home"));
     String state = environment.getOrDefault("XDG_STATE_HOME", "");
     List<SpoolPlace> places = new ArrayList<>();
     try {
       Path inState = (state.isEmpty() ? Path.of(home, ".local", "state") : Path.of(state)).resolve("ebb/outcomes");
       if (inState.isAbsolute()) {
-        places.add(new SpoolPlace(inState, false));
+        places.add(new SpoolPlace(inState, Kind.HOME));
       }
     } catch (InvalidPathException ignored) {
       // The locale cannot spell it.
     }
-    places.add(new SpoolPlace(varTmp.resolve(own), false));
+    places.add(new SpoolPlace(varTmp.resolve(own), Kind.PUBLIC));
     places.add(old);
-    return new SpoolFolder(places, places);
+    String setting = environment.getOrDefault("EBB_SPOOL", "");
+    if (setting.isBlank()) {
+      return new SpoolFolder(places, places);
+    }
+    SpoolPlace stated = new SpoolPlace(Path.of(setting), Kind.STATED);
+    places.add(0, stated);
+    return new SpoolFolder(List.of(stated), places);
   }
 
   FirstValues firstValues() {
@@ -73,8 +75,10 @@ final class SpoolFolder {
     for (SpoolPlace better : toWrite.subList(0, last)) {
       try {
         return better.newFile();
-      } catch (IOException ignored) {
-        // The next may do.
+      } catch (IOException error) {
+        if (better.isThere() && !warned.getAndSet(true)) {
+          Background.LOG.log(Level.WARNING, "ebb: outcomes wait elsewhere, after " + error + ". Set EBB_SPOOL");
+        }
       }
     }
     SpoolFile file = toWrite.get(last).newFile();

@@ -18,19 +18,26 @@ import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Pattern;
 
-/** One place for spool files. Unless the user has stated it, it must be a folder of the user's own. */
+/** One place for spool files. */
 final class SpoolPlace {
+  /** The user has chosen what a stated name or one at home leads to. A public one must be the user's own folder. */
+  enum Kind { STATED, HOME, PUBLIC }
+
   /** The second kind is that of 0.4. */
   private static final Pattern SPOOL_FILE = Pattern.compile("\\d+-[0-9a-f]+\\.outcomes|\\w+_\\d+-\\d+\\.jsonl");
   private static final boolean POSIX = FileSystems.getDefault().supportedFileAttributeViews().contains("posix");
 
   private final Path path;
-  private final boolean stated;
+  private final Kind kind;
   private volatile UserPrincipal self;
 
-  SpoolPlace(Path path, boolean stated) {
+  SpoolPlace(Path path, Kind kind) {
     this.path = path.toAbsolutePath();
-    this.stated = stated;
+    this.kind = kind;
+  }
+
+  boolean isThere() {
+    return Files.exists(path, LinkOption.NOFOLLOW_LINKS);
   }
 
   SpoolFile newFile() throws IOException {
@@ -53,7 +60,7 @@ final class SpoolPlace {
   }
 
   private Path makePlace() throws IOException {
-    if (stated) {
+    if (kind != Kind.PUBLIC) {
       return Files.isDirectory(path) ? path : Files.createDirectories(path, permitting("rwx------"));
     }
     if (!Files.isDirectory(path.getParent())) {
@@ -85,21 +92,24 @@ final class SpoolPlace {
 
   /** Adds each file with the time of its last record. Where anyone may write, it takes only this user's. */
   void addFiles(Map<Path, FileTime> found) throws IOException {
-    if (stated && Files.exists(path)) {
-      list(path, found);
-    }
     try {
-      for (int taken = 0; !stated && Files.exists(place(taken), LinkOption.NOFOLLOW_LINKS); taken++) {
+      if (kind != Kind.PUBLIC && Files.exists(path)) {
+        list(path, found);
+      }
+      for (int taken = 0; kind == Kind.PUBLIC && Files.exists(place(taken), LinkOption.NOFOLLOW_LINKS); taken++) {
         if (isOwnFolder(place(taken))) {
           list(place(taken), found);
         }
       }
-    } catch (IOException ignored) {
-      // A default that cannot be used must not hide the others.
+    } catch (IOException error) {
+      if (kind == Kind.STATED) { // A default that cannot be used must not hide the others.
+        throw error;
+      }
     }
   }
 
-  private void list(Path folder, Map<Path, FileTime> found) throws IOException {
+  private void list(Path link, Map<Path, FileTime> found) throws IOException {
+    Path folder = link.toRealPath(); // Two places may be one folder.
     boolean open = POSIX && Files.getPosixFilePermissions(folder).contains(PosixFilePermission.OTHERS_WRITE);
     DirectoryStream.Filter<Path> named = file -> SPOOL_FILE.matcher(file.getFileName().toString()).matches();
     try (DirectoryStream<Path> files = Files.newDirectoryStream(folder, named)) {

@@ -26,6 +26,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -228,13 +229,26 @@ final class OutcomesTest {
     check(Files.exists(folder.resolve("tmp")), false);
   }
 
+  void testTheDefaultSpoolMayBeALinkAndIsSentOnceAnotherIsStated() throws Exception {
+    Path volume = Files.createDirectory(folder.resolve("volume")).toRealPath();
+    Files.createSymbolicLink(Files.createDirectories(folder.resolve("state/ebb")).resolve("outcomes"), volume);
+    String state = folder.resolve("state").toString();
+    try (SpoolFile file = defaults(Map.of("XDG_STATE_HOME", state)).newFile()) {
+      for (Path stated : List.of(folder.resolve("new"), volume)) {
+        check(defaults(Map.of("XDG_STATE_HOME", state, "EBB_SPOOL", stated.toString())).files(),
+            List.of(volume.resolve(file.path().getFileName())));
+      }
+    }
+  }
+
   void testWhat05LeftInTheTemporaryFolderIsSent() throws Exception {
     String old = "tmp/ebb-outcomes-" + System.getProperty("user.name").replaceAll("\\W", "_");
     Files.createDirectories(folder.resolve(old));
     String agent = startLedger();
     for (String setting : List.of("HOME", "EBB_SPOOL")) {
       leave(old + "/" + setting.length() + "-a.outcomes", one(setting));
-      outcomes = new Outcomes(new Agent(agent), defaults(Map.of(setting, folder.resolve("new").toString())));
+      outcomes = new Outcomes(new Agent(agent), defaults(
+          Map.of(setting, folder.resolve("new").toString(), "XDG_STATE_HOME", folder.resolve("state").toString())));
       expect(one(setting));
       outcomes.close();
     }
@@ -268,6 +282,38 @@ final class OutcomesTest {
     Outcome later = Outcome.of("t", "", 2);
     leftovers.catchUp(List.of(later), PATIENCE.toNanos());
     check(leftovers.firstValue(later).json(), one("t"));
+  }
+
+  /** Another thread reads files one by one, for three times as long as a stall. */
+  void testCatchingUpWaitsForAsLongAsReadingGoesOn() throws Exception {
+    long stall = TimeUnit.SECONDS.toNanos(1);
+    int files = 300;
+    SpoolFolder spool = new SpoolFolder(folder, true);
+    Leftovers leftovers = new Leftovers(spool, batch -> true);
+    leftovers.learn();
+    for (int at = 0; at < files; at++) {
+      leave(at + "-a.outcomes", one("t" + at));
+    }
+    CompletableFuture<Void> reading = new CompletableFuture<>();
+    List<Path> slowly = new AbstractList<>() {
+      @Override
+      public Path get(int at) {
+        reading.complete(null);
+        LockSupport.parkNanos(3 * stall / files);
+        return folder.resolve(at + "-a.outcomes");
+      }
+
+      @Override
+      public int size() {
+        return files;
+      }
+    };
+    Background.thread("slow disk", () -> spool.firstValues().learn(() -> slowly, true)).start();
+    reading.join();
+    Outcome later = Outcome.of("t" + (files - 1), "", 2);
+    leftovers.catchUp(List.of(later), stall);
+    boolean stalled = System.nanoTime() - leftovers.moved() >= stall; // The machine has frozen, and giving up is right.
+    check(stalled || leftovers.firstValue(later).json().equals(one("t" + (files - 1))), true);
   }
 
   void testAFileThatStaysLeavesRoomForLaterFirstValues() throws Exception {
