@@ -6,7 +6,9 @@ import (
 	"reflect"
 	"sync"
 	"sync/atomic"
+	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/alarm"
 	"github.com/lanternfeed/ebb/internal/base/extra"
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/base/stack"
@@ -15,6 +17,9 @@ import (
 	"github.com/lanternfeed/ebb/internal/client/room"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
+
+// An alarm rings alarmAfter the cutoff, since its timer was set a moment after the clock was read.
+const alarmAfter = 20 * time.Microsecond
 
 // race is the extra work of one request: its plan, and its second choice if that is refused.
 type race[T any] struct {
@@ -117,7 +122,12 @@ func (r *race[T]) await(baselineDone mono.Time, baselineErr error) (choose.Reaso
 			defer giveBack()
 			rationed = false // A second choice has the same hold.
 		}
+		var punctual *alarm.Alarm
+		if a.ctx.Err() == nil && a.place.Cutoff.Sub(r.start) < choose.Punctual {
+			punctual = alarm.Set(a.place.Cutoff.Sub(mono.Now()) + alarmAfter)
+		}
 		a.await(giveUp)
+		punctual.Stop()
 		r.watch(hold, a)
 		ending, err := a.end()
 		if next := r.follow(a, false); next != a {

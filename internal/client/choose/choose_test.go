@@ -464,6 +464,16 @@ func TestPlansThatHoldRepliesInVainShortenTheCutoff(t *testing.T) {
 	}
 }
 
+func TestOnlyAShortCutoffThatComesFromAP99GetsItsSlackBack(t *testing.T) {
+	for _, c := range []struct{ cutoff, safe, want int64 }{{8000, 8000, 8800}, {6000, 8000, 6000}, {8000, 0, 8000}, {20000, 20000, 20000}} {
+		terms, in := testTerms(), request(9, 0, 0)
+		terms.Endpoints[0].CutoffUs, terms.Endpoints[0].SafeCutoffUs = c.cutoff, c.safe
+		if got := leased(terms).Decide(begin, &in, 1).Cutoff; got.Microseconds() != c.want {
+			t.Errorf("%+v: got %v", c, got)
+		}
+	}
+}
+
 func TestABusyClientShortensItsCutoffOnlyAfterSeveralLatePlans(t *testing.T) {
 	c, in := leased(testTerms()), request(9, 0, 0)
 	for range 2 * excuseEach {

@@ -148,6 +148,9 @@ func (c *Compiled) weigh(in *Input, cohort uint16, trim float64, rnd uint64, b *
 	if safe := b.endpoint.SafeCutoffUs; safe > 0 && trim > 0 {
 		b.cutoff = min(b.cutoff, time.Duration(float64(safe)*1e3*(1-trim)))
 	}
+	if safe := time.Duration(b.endpoint.SafeCutoffUs) * time.Microsecond; b.endpoint.CutoffUs == b.endpoint.SafeCutoffUs && 0 < safe && safe < shortCutoff {
+		b.cutoff += b.cutoff * (TimerSlack - alarmSlack) / safe
+	}
 	if b.endpoint.SafeCutoffUs > 0 && in.RestSpread > 0 {
 		b.cutoff = BeforeRest(b.cutoff, time.Duration(b.endpoint.MedianUs)*time.Microsecond, in.RestSpread)
 	}

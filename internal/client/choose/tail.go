@@ -189,8 +189,8 @@ func (t ownTails) renew(terms *Compiled) ownTails {
 
 func (h *tailHistory) renew(e *pb.EndpointTerms) *ownTail {
 	h.unlisted = 0
-	h.misses.add(-1)
 	excused := int32(min(h.times.freshCount.Load()/excuseEach, mostExcused))
+	h.misses.add(-1 - excused)
 	h.times.sumUp()
 	h.quick.sumUp()
 	o := &ownTail{tailHistory: h, quickTrim: 1, excused: excused, median: time.Duration(e.MedianUs) * time.Microsecond, paceMargin: e.PaceMargin}

@@ -8,6 +8,12 @@ const (
 	// about a millisecond late, and the reply still has to leave.
 	deadlineMargin = 2 * time.Millisecond
 
+	// TimerSlack is how late a Go timer fires in an idle process. The leader takes it off a cutoff that comes from a p99.
+	// That is much of one under shortCutoff, so the client takes it back, all but alarmSlack, and sets an alarm for any under Punctual.
+	TimerSlack, alarmSlack = time.Millisecond, 200 * time.Microsecond
+	shortCutoff            = 15 * time.Millisecond
+	Punctual               = shortCutoff + TimerSlack
+
 	// A request's p99 is at least that of any of its calls, and may rise by a tenth. So calls in
 	// a row may be held, all together, for one part in cutoffPerAllowance of a cutoff.
 	cutoffPerAllowance = 10
@@ -94,7 +100,7 @@ const (
 	watchedPaceMargin, watchedFloorBand = 0.25, 1.05
 
 	// mostMisses is the longest run of late plans that a client counts. Each renewal
-	// forgets one, in case no plan fits the shorter cutoff.
+	// forgets one more than are excused, in case no plan fits the shorter cutoff.
 	mostMisses = 6
 	// A busy client meets a run as soon as a thin one meets one late plan, and meets more by chance.
 	// So one is excused for each excuseEach requests between renewals, up to mostExcused.

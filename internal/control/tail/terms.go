@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/client/choose"
 	"github.com/lanternfeed/ebb/internal/control/meter"
 	"github.com/lanternfeed/ebb/internal/ops/config"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -16,8 +17,8 @@ func (t *Tail) Terms(name string, e config.Endpoint, busy float64) *pb.EndpointT
 	// The least of a few windows may still be a slow one. Groups count their tails against
 	// the safe cutoff, so that is left to stand still while the trust rises.
 	trusted := scale(low, firstTrust+(1-firstTrust)*t.Known)
-	safe, longest := scale(low, config.SafeCutoffShare)-timerSlack, scale(trusted, config.SafeCutoffShare)-timerSlack
-	cutoff := cmp.Or(e.Cutoff, scale(trusted, cmp.Or(e.CutoffShare, config.SafeCutoffShare))-timerSlack)
+	safe, longest := scale(low, config.SafeCutoffShare)-choose.TimerSlack, scale(trusted, config.SafeCutoffShare)-choose.TimerSlack
+	cutoff := cmp.Or(e.Cutoff, scale(trusted, cmp.Or(e.CutoffShare, config.SafeCutoffShare))-choose.TimerSlack)
 	// A duration is meant for every client, however the pooled p99 compares with it: one slow client can lift that.
 	if e.AllowSlowerP99 && (e.Cutoff > 0 || cutoff > longest) {
 		safe = 0
@@ -54,7 +55,7 @@ func (t *Tail) InCell(busy float64) time.Duration {
 	if p99 == 0 {
 		return 0
 	}
-	return max(p99-timerSlack, time.Microsecond)
+	return max(p99-choose.TimerSlack, time.Microsecond)
 }
 
 // afterUnseenFall allows for a fall in load that nothing shows yet. The fuller a queue, the more it shrinks.

@@ -12,8 +12,6 @@ const (
 )
 
 const (
-	// timerSlack is how late a Go timer fires in an idle process.
-	timerSlack = time.Millisecond
 	// A window lasts Span, or has Samples if that takes longer. It is made of batches.
 	// One is kept every pastEvery, and remembered for rememberedWindows lengths.
 	pastEvery               = 500 * time.Millisecond
