@@ -16,6 +16,7 @@ import (
 	"github.com/lanternfeed/ebb"
 	"github.com/lanternfeed/ebb/gate"
 	"github.com/lanternfeed/ebb/internal/base/bubble"
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 )
 
 // costly is a service with a cutoff of 20 ms and replicas to spare, whose calls take the time that their kind says.
@@ -150,11 +151,15 @@ func TestPlansThatHaveTimeAreServedWhateverTheirCost(t *testing.T) {
 		"stated too low for it to be split": {ms: jittered(func(float64) float64 { return 30 }), stated: "3ms", noSize: true, heeds: true, splits: true, rate: 25, mostLate: 0.1},
 		"after a slow spell":                {ms: flat, stated: "13ms", slowUntil: 12 * time.Second, mostLate: 0.01},
 	} {
-		bubble.Run(t, name, func(t *testing.T) {
-			served, late := c.run(t)
-			if t.Logf("%.1f%% of those that had time were served, and %.1f%% of all were late", 100*served, 100*late); served < 0.9 || late > c.mostLate {
-				t.Fail()
+		t.Run(name, func(t *testing.T) {
+			if name != "a fixed part" && name != "stated too high" {
+				slowtest.Sweep(t)
 			}
+			bubble.Test(t, func(t *testing.T) {
+				if served, late := c.run(t); served < 0.9 || late > c.mostLate {
+					t.Errorf("%.1f%% of those that had time were served, and %.1f%% of all were late", 100*served, 100*late)
+				}
+			})
 		})
 	}
 }
