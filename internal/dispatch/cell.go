@@ -79,8 +79,8 @@ type Cell struct {
 	// batchCosts is what clients were last told.
 	batchCosts *pb.BatchCosts
 
-	feedAt, checkAt mono.Time
-	pause           pause
+	feedAt, checkAt, shyAt mono.Time
+	pause                  pause
 }
 
 // Client is one client's connection.
@@ -105,12 +105,12 @@ type Client struct {
 func New(cfg Config, fx Effects) *Cell {
 	cfg.Held = cmp.Or(cfg.Held, new(atomic.Int64))
 	cfg.Quota = cmp.Or[Quota](cfg.Quota, unlimited{})
-	return &Cell{cfg: cfg, fx: fx, sites: map[siteName]*site{}, odds: odds{}, costs: map[callKind]*callCost{}, missed: map[string]mono.Time{}, closed: noLease, feedAt: Never}
+	return &Cell{cfg: cfg, fx: fx, sites: map[siteName]*site{}, odds: odds{}, costs: map[callKind]*callCost{}, missed: map[string]mono.Time{}, closed: noLease, feedAt: Never, shyAt: Never}
 }
 
 // Next is when Advance is due if nothing else happens.
 func (c *Cell) Next() mono.Time {
-	next := min(c.feedAt, c.checkAt, c.nextTurn(), c.pause.next())
+	next := min(c.feedAt, c.checkAt, c.shyAt, c.nextTurn(), c.pause.next())
 	if len(c.orders) > 0 {
 		next = min(next, c.orders[0].wakeAt)
 	}
@@ -123,6 +123,9 @@ func (c *Cell) Advance(now mono.Time) {
 	c.pause.runs(now, c.checkAt)
 	for len(c.orders) > 0 && c.orders[0].wakeAt <= now {
 		c.wake(c.orders[0])
+	}
+	if now >= c.shyAt {
+		c.checkShy()
 	}
 	if now >= c.checkAt {
 		for _, h := range c.harms {

@@ -13,7 +13,9 @@ import (
 func (c *Cell) send(j *job, m *pb.Job) {
 	p, h := j.part, j.host
 	if p.step().Withheld == 0 {
-		c.fx.ToGate(h, &pb.ToGate{Job: m})
+		if c.fx.ToGate(h, &pb.ToGate{Job: m, Ping: h.shy}); h.shy {
+			c.shyAt = min(c.shyAt, h.overdueAt(j))
+		}
 		return
 	}
 	j.granted = m

@@ -44,6 +44,10 @@ type Host struct {
 
 	batching batching
 
+	// quickTrip is about the quickest round trip of a gate that is shy.
+	shy       bool
+	quickTrip time.Duration
+
 	// pace is how long jobs took lately, over what they cost on all hosts of its pool.
 	pace    float64
 	pacedAt mono.Time
@@ -135,7 +139,7 @@ func (c *Cell) FromGate(now mono.Time, h *Host, m *pb.FromGate) bool {
 	c.hearVersion(h, m)
 	c.hearUnfinished(h, m.Unfinished)
 	if m.Gate != 0 {
-		h.grantKey = slices.Clone(m.GrantKey)
+		h.grantKey, h.shy = slices.Clone(m.GrantKey), m.Shy
 	}
 	if m.Clock >= h.newest { // Otherwise it is a large answer, and newer frames have overtaken it.
 		h.hear(now, m)
@@ -153,6 +157,9 @@ func (c *Cell) FromGate(now mono.Time, h *Host, m *pb.FromGate) bool {
 }
 
 func (h *Host) hear(now mono.Time, m *pb.FromGate) {
+	if h.shy {
+		h.learnQuickTrip(now, m.Seen)
+	}
 	h.newest, h.seen = m.Clock, m.Seen
 	h.clock.Hear(now, mono.Time(m.Clock))
 	h.trip, h.intake, h.crowded = window(m.TripNs), m.Intake, m.Crowded

@@ -44,7 +44,7 @@ func (s *Scheduler) Connect(now mono.Time, id uint64) {
 	s.Advance(now)
 	l := &lane{id: id}
 	s.lanes = append(s.lanes, l)
-	s.tell(now, l, &pb.FromGate{Gate: s.cfg.ID, Version: s.cfg.Version})
+	s.tell(now, l, &pb.FromGate{Gate: s.cfg.ID, Version: s.cfg.Version, Shy: s.cfg.Sight != nil})
 }
 
 // Hangup drops everything that came over one connection.

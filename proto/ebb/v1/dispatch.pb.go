@@ -1830,6 +1830,8 @@ type FromGate struct {
 	Slices []*Slice `protobuf:"bytes,19,rep,name=slices,proto3" json:"slices,omitempty"`
 	// In the first frame only: the version of the model that the gate serves, if it states one.
 	Version string `protobuf:"bytes,20,opt,name=version,proto3" json:"version,omitempty"`
+	// In the first frame only: the gate gets no CPU while baseline has all of its cores.
+	Shy bool `protobuf:"varint,70,opt,name=shy,proto3" json:"shy,omitempty"`
 	// As in the gate's last GateUse: the share of its time that a hypervisor took, and whether it was squeezed.
 	Stolen   float32 `protobuf:"fixed32,30,opt,name=stolen,proto3" json:"stolen,omitempty"`
 	Squeezed bool    `protobuf:"varint,31,opt,name=squeezed,proto3" json:"squeezed,omitempty"`
@@ -2023,6 +2025,13 @@ func (x *FromGate) GetVersion() string {
 		return x.Version
 	}
 	return ""
+}
+
+func (x *FromGate) GetShy() bool {
+	if x != nil {
+		return x.Shy
+	}
+	return false
 }
 
 func (x *FromGate) GetStolen() float32 {
@@ -2427,7 +2436,7 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\x04zone\x18K \x01(\tR\x04zone\x1a;\n" +
 	"\rVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd9\x05\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xeb\x05\n" +
 	"\bFromGate\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12\x12\n" +
 	"\x04gate\x18\x02 \x01(\x06R\x04gate\x12&\n" +
@@ -2452,7 +2461,8 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\acrowded\x18\x12 \x01(\bR\acrowded\x12\x12\n" +
 	"\x04pong\x18\x10 \x01(\bR\x04pong\x12%\n" +
 	"\x06slices\x18\x13 \x03(\v2\r.ebb.v1.SliceR\x06slices\x12\x18\n" +
-	"\aversion\x18\x14 \x01(\tR\aversion\x12\x16\n" +
+	"\aversion\x18\x14 \x01(\tR\aversion\x12\x10\n" +
+	"\x03shy\x18F \x01(\bR\x03shy\x12\x16\n" +
 	"\x06stolen\x18\x1e \x01(\x02R\x06stolen\x12\x1a\n" +
 	"\bsqueezed\x18\x1f \x01(\bR\bsqueezed\x12,\n" +
 	"\bbatching\x18\x15 \x01(\v2\x10.ebb.v1.BatchingR\bbatching\x122\n" +
