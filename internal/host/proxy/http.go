@@ -30,6 +30,8 @@ var (
 type httpBackend struct {
 	via          transport.Config
 	addr, health string
+	// kept is nil but for a twin's copy.
+	kept *kept
 }
 
 func newHTTPBackend(via transport.Config, addr, health string) *httpBackend {
@@ -108,9 +110,16 @@ type answer struct {
 	outcome ration.Outcome
 }
 
-// exchange makes a call on a connection of its own. Only a whole answer lets that be reset:
-// after any other ending the backend may still be at work, and the next proxy must find the call forsaken.
 func (b *httpBackend) exchange(r *http.Request) (answer, error) {
+	if b.kept != nil {
+		return b.exchangeKept(r)
+	}
+	return b.exchangeOnce(r)
+}
+
+// exchangeOnce makes a call on a connection of its own. Only a whole answer lets that be reset:
+// after any other ending the backend may still be at work, and the next proxy must find the call forsaken.
+func (b *httpBackend) exchangeOnce(r *http.Request) (answer, error) {
 	conn, err := b.via.DialBackend(r.Context(), "tcp", b.addr)
 	if err != nil {
 		return answer{}, err
@@ -123,14 +132,17 @@ func (b *httpBackend) exchange(r *http.Request) (answer, error) {
 	return got, err
 }
 
-// exchangeOn sends r and reads the answer to its end, since the backend is at work
-// until then. It keeps the body only to just past the limit.
-func (b *httpBackend) exchangeOn(conn net.Conn, r *http.Request) (answer, error) {
+// address makes a caller's request the backend's.
+func (b *httpBackend) address(r *http.Request) {
 	r.URL.Scheme, r.URL.Host, r.RequestURI = "http", b.addr, ""
 	dropHopHeaders(r.Header)
 	if _, set := r.Header["User-Agent"]; !set {
 		r.Header["User-Agent"] = nil // so that the transport adds none
 	}
+}
+
+func (b *httpBackend) exchangeOn(conn net.Conn, r *http.Request) (answer, error) {
+	b.address(r)
 	sending, sent := context.WithCancel(context.Background())
 	defer sent()
 	up := &upload{lent: lent{conn}, sent: sent}
@@ -139,6 +151,12 @@ func (b *httpBackend) exchangeOn(conn net.Conn, r *http.Request) (answer, error)
 	if err != nil {
 		return answer{}, err
 	}
+	return b.read(sending, conn, resp)
+}
+
+// read reads an answer to its end, since the backend is at work until then. It keeps the body only to just past the limit.
+// sending ends once the request is all written.
+func (b *httpBackend) read(sending context.Context, conn net.Conn, resp *http.Response) (answer, error) {
 	defer resp.Body.Close()
 	if resp.StatusCode == http.StatusSwitchingProtocols { // Its body would not end with the context.
 		return answer{}, errSwitched
@@ -178,6 +196,9 @@ func (b *httpBackend) probe(ctx context.Context) error {
 	if b.health != "" {
 		return b.expectOK(ctx, http.MethodGet, Warmup{Target: b.health})
 	}
+	if b.kept != nil && b.kept.isOpen() {
+		return nil
+	}
 	conn, err := b.via.DialBackend(ctx, "tcp", b.addr)
 	if err != nil {
 		return err
@@ -210,4 +231,8 @@ func (b *httpBackend) expectOK(ctx context.Context, method string, call Warmup) 
 
 func (*httpBackend) protocols() []string { return []string{"http/1.1", "h2"} }
 
-func (*httpBackend) close() {}
+func (b *httpBackend) close() {
+	if b.kept != nil {
+		b.kept.take(false)
+	}
+}

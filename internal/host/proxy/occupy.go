@@ -70,7 +70,9 @@ func (p *Proxy) occupy(ctx context.Context, warmup bool, call func(ctx context.C
 		defer hangUp()
 		defer context.AfterFunc(p.open, hangUp)()
 		err := call(ctx)
-		time.AfterFunc(slotLag, func() { ticket.End(time.Now(), outcomeOf(err)) })
+		if p.headroom != nil {
+			time.AfterFunc(slotLag, func() { ticket.End(time.Now(), outcomeOf(err)) })
+		}
 		done <- err
 	}()
 	began, note := time.Now(), mark{p: p}

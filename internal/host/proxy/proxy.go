@@ -37,8 +37,9 @@ type Config struct {
 	Notice time.Duration
 	// Marks, if set, is a folder that outlasts the proxy, in which it tells the next one of hung calls.
 	Marks string
-	// Around is set by a twin.
-	Around Around
+	// Around is set by a twin, and so is KeepsConnections, which says whether idle ones to an HTTP backend would do no harm now.
+	Around           Around
+	KeepsConnections func() bool
 }
 
 // Warmup is a call to repeat before the backend gets real work. The zero value is no warm-up.
@@ -97,6 +98,9 @@ func New(cfg Config) (*Proxy, error) {
 	b, addr, err := newBackend(cfg)
 	if err != nil {
 		return nil, err
+	}
+	if overHTTP, ok := b.(*httpBackend); ok && cfg.KeepsConnections != nil {
+		overHTTP.kept = &kept{allowed: cfg.KeepsConnections}
 	}
 	if cfg.Around != nil {
 		b = owned{b, cfg.Around}

@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"encoding/binary"
+	"net"
 	"net/netip"
 	"syscall"
 
@@ -84,5 +85,12 @@ func diagnose(fd int, request diagRequest) (answers []diagAnswer, err error) {
 			}
 			answers = append(answers, a)
 		}
+	}
+}
+
+// acknowledgeAtOnce keeps a backend that writes an answer in two parts from waiting 40 ms between them, as it would on a used connection.
+func acknowledgeAtOnce(c net.Conn) {
+	if raw, err := c.(syscall.Conn).SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { _ = syscall.SetsockoptInt(int(fd), syscall.IPPROTO_TCP, syscall.TCP_QUICKACK, 1) })
 	}
 }

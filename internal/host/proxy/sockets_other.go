@@ -2,4 +2,8 @@
 
 package proxy
 
+import "net"
+
 func socketsOnPort(uint16) ([]socket, error) { return nil, nil }
+
+func acknowledgeAtOnce(net.Conn) {}

@@ -62,6 +62,7 @@ func (c *serverCopy) setFrozen(frozen bool) {
 	if c.frozen = frozen; frozen {
 		signal = unix.SIGSTOP
 		// The kernel gives a process's signal to any one thread, which may wait a tick for a core before it stops the others.
+		c.readThreads(mono.Now())
 		for _, t := range c.runnable {
 			_ = unix.Tgkill(t.of.pid, t.id, signal)
 		}
@@ -114,7 +115,7 @@ func (t *Twin) runCopy(ctx context.Context) error {
 	}
 	members, err := newFamily(cmd.Process.Pid)
 	c := &serverCopy{family: members, pid: cmd.Process.Pid, tethers: map[int]tether{}}
-	if c.look(mono.Now()); err == nil {
+	if c.readThreads(mono.Now()); err == nil {
 		err = c.tie()
 	}
 	if err != nil {

@@ -30,8 +30,7 @@ type family struct {
 	runnable []*thread
 	threads  []*thread
 	turn     int
-	// timed has the threads between beginWaits and endWaits.
-	timed []*thread
+	text     [1024]byte
 }
 
 type process struct {
@@ -46,9 +45,15 @@ type thread struct {
 	id int
 	// These files are open.
 	stat, schedstat int
-	waited          time.Duration
+	times           times
 	status
 	ranAt mono.Time
+}
+
+// times is how long a thread has ever run, and waited for a core. It is zero if they are not known.
+type times struct {
+	ran, waited time.Duration
+	runnable    bool
 }
 
 // status is part of what proc_pid_stat(5) says of a thread.
@@ -78,7 +83,7 @@ func (f *family) adopt(pid int) error {
 
 // adoptChildren finds the processes that have been started since the last call. The sidecar may be one, and is left out.
 func (f *family) adoptChildren(now mono.Time) {
-	for i := 0; i < len(f.threads); i++ { // They grow meanwhile.
+	for i := 0; i < len(f.threads); i++ { //nolint:intrange // They grow meanwhile.
 		t := f.threads[i]
 		children, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%d/children", t.of.pid, t.id))
 		for child := range strings.FieldsSeq(string(children)) {
@@ -89,18 +94,24 @@ func (f *family) adoptChildren(now mono.Time) {
 	}
 }
 
-// look reads the clocks, and which threads are runnable.
-func (f *family) look(now mono.Time) {
+// readClocks returns the core-time used since the last call.
+func (f *family) readClocks() (used time.Duration) {
 	for _, p := range f.processes {
-		links := p.countLinks()
-		clock, err := cpuClock(p.pid)
-		if err != nil || links <= 2 {
+		if clock, err := cpuClock(p.pid); err == nil {
+			used, p.clock = used+max(clock-p.clock, 0), clock
+		}
+	}
+	f.used += used
+	return used
+}
+
+// readThreads finds which are runnable.
+func (f *family) readThreads(now mono.Time) {
+	for _, p := range f.processes {
+		if links := p.countLinks(); links <= 2 {
 			_ = unix.Close(p.tasks)
 			delete(f.processes, p.pid)
-			continue
-		}
-		f.used, p.clock = f.used+max(clock-p.clock, 0), clock
-		if links != p.links {
+		} else if links != p.links {
 			p.links = links
 			f.listThreads(now, p)
 		}
@@ -111,7 +122,7 @@ func (f *family) look(now mono.Time) {
 		if place++; now.Sub(t.ranAt) > restsAfter && (place+all)%all >= restingReads {
 			return false
 		}
-		if !t.read(now) {
+		if !t.read(now, f.text[:]) {
 			t.close()
 			t.of.links = 0 // Another may have come, and left the count as it was.
 			return true
@@ -150,21 +161,23 @@ func (f *family) listThreads(now mono.Time, p *process) {
 	}
 }
 
-// beginWaits notes how long the runnable threads have ever waited for a core. The kernel counts a wait when it ends.
-func (f *family) beginWaits() {
-	for _, t := range f.runnable {
-		t.waited = t.readWaited()
+// readWaits takes the core-time that the family has used since the last call, and must follow readThreads. The kernel counts a wait for a core when it ends.
+// It returns the waits of the threads that were runnable then, and the longest that any thread has waited beyond what the others ran.
+func (f *family) readWaits(now mono.Time, used time.Duration) (waited, lost time.Duration) {
+	for _, t := range f.threads {
+		was := t.times
+		if t.times = (times{}); now.Sub(t.ranAt) > restsAfter {
+			continue
+		}
+		if t.times = t.readTimes(f.text[:]); was.ran == 0 || t.times.ran == 0 {
+			continue
+		}
+		if was.runnable {
+			waited += t.times.waited - was.waited
+		}
+		lost = max(lost, t.times.waited-was.waited-max(used-(t.times.ran-was.ran), 0))
 	}
-	f.timed = append(f.timed[:0], f.runnable...)
-}
-
-// endWaits returns how much that has grown.
-func (f *family) endWaits() (waited time.Duration) {
-	for _, t := range f.timed {
-		waited += max(t.readWaited()-t.waited, 0)
-	}
-	f.timed = f.timed[:0]
-	return waited
+	return waited, lost
 }
 
 func (f *family) close() {
@@ -187,9 +200,8 @@ func threadsOf(pid int) (ids []int) {
 }
 
 // read reports whether the thread still exists.
-func (t *thread) read(now mono.Time) bool {
-	var text [1024]byte
-	stat := readAll(t.stat, text[:])
+func (t *thread) read(now mono.Time, text []byte) bool {
+	stat := readAll(t.stat, text)
 	if stat == nil {
 		return false
 	}
@@ -200,11 +212,10 @@ func (t *thread) read(now mono.Time) bool {
 	return true
 }
 
-func (t *thread) readWaited() time.Duration {
-	var text [64]byte
-	_, rest, _ := bytes.Cut(readAll(t.schedstat, text[:]), []byte(" "))
+func (t *thread) readTimes(text []byte) times {
+	ran, rest, _ := bytes.Cut(readAll(t.schedstat, text), []byte(" "))
 	waited, _, _ := bytes.Cut(rest, []byte(" "))
-	return time.Duration(number(waited))
+	return times{time.Duration(number(ran)), time.Duration(number(waited)), t.state == 'R'}
 }
 
 func (t *thread) close() {

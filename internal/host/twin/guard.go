@@ -11,6 +11,8 @@ const (
 	harmShare, harmSlack = 0.02, 25 * time.Millisecond
 	// The promise is about requests. Where they take longer than this host's slowest calls, the share is that many times more, up to mostLeeway.
 	mostLeeway = 5
+	// A wait of under longWait may have been that of an idle core waking.
+	longWait = 500 * time.Microsecond
 	// A copy that is still loading is only paused, for loadPause.
 	loadPause = time.Second
 	// A copy spins if it uses spinShare of a core through spinSpan in which it has had no call for spinAfter.
@@ -28,6 +30,8 @@ type interval struct {
 	waiting [2]int
 	// waited is the length of the waits that those at its start have ended since.
 	waited time.Duration
+	// lost is the longest that a thread waited, beyond what baseline's other threads explain.
+	lost time.Duration
 	// before is the core-time of extra work in the interval before, if baseline began to wait in that.
 	before time.Duration
 	// unasked says that the copy had no reason to compute.
@@ -38,10 +42,15 @@ type interval struct {
 // harm is the core-time that extra work had while a thread of baseline's waited. A wait that began
 // in the interval before took half of that on average, and none is longer than the kernel counted.
 func (iv interval) harm() time.Duration {
-	if iv.waiting[0] == 0 {
-		return 0
+	ours := iv.copy + iv.sidecar
+	if iv.waiting[0] > 0 {
+		return min(iv.before/2+ours, max(iv.waited, iv.span*time.Duration(min(iv.waiting[0], iv.waiting[1]))))
 	}
-	return min(iv.before/2+iv.copy+iv.sidecar, max(iv.waited, iv.span*time.Duration(min(iv.waiting[0], iv.waiting[1]))))
+	// No look sees a wait through which the copy kept the sidecar's core too.
+	if iv.lost > longWait {
+		return min(ours, iv.lost)
+	}
+	return 0
 }
 
 // guard measures how well the kernel protects baseline, and makes extra work rest where it does not.

@@ -13,7 +13,7 @@ import (
 const (
 	// The sidecar looks every busyLook while the copy computes, every readyLook for readyFor after a job, and otherwise every idleLook.
 	// Looking more often, to freeze or move the copy when it is in baseline's way, harms more than it helps: see journal/a-twin-on-several-cores.md.
-	busyLook, readyLook, idleLook, readyFor = 4 * time.Millisecond, 8 * time.Millisecond, 25 * time.Millisecond, time.Second
+	busyLook, readyLook, idleLook, readyFor = 4 * time.Millisecond, 8 * time.Millisecond, 100 * time.Millisecond, time.Second
 	// Under a shared quota it looks every quotaLook while the copy computes.
 	quotaLook = time.Millisecond
 	// What a look has found is good for freshFor.
@@ -26,8 +26,10 @@ const (
 
 // glance is what the last look found.
 type glance struct {
-	at                mono.Time
-	baseline, sidecar time.Duration
+	at      mono.Time
+	sidecar time.Duration
+	// computing says that the copy has since the look before.
+	computing bool
 	// took is what a look costs.
 	took time.Duration
 	// These are for the next interval.
@@ -108,15 +110,18 @@ func (t *Twin) actLocked(now mono.Time) {
 	}
 
 	next := idleLook
+	if t.quota.limit > 0 {
+		next = t.quota.period / 8
+	}
 	if c := t.copy; c != nil {
 		if (barred || spent) && !c.frozen {
 			t.counts.Freezes++
 		}
 		switch c.setFrozen(barred || spent); {
 		case barred:
-		case t.quota.limit > 0 && (len(c.runnable) > 0 || len(t.calls) > 0):
+		case t.quota.limit > 0 && (t.last.computing || len(t.calls) > 0):
 			next = quotaLook
-		case len(c.runnable) > 0 || len(t.calls) > 0:
+		case t.last.computing || len(t.calls) > 0 || t.sight.Taken >= t.cores && now.Sub(t.workedAt) < readyFor:
 			next = busyLook
 		case now.Sub(t.workedAt) < readyFor:
 			next = readyLook
@@ -128,26 +133,24 @@ func (t *Twin) actLocked(now mono.Time) {
 // measureLocked takes a new glance.
 func (t *Twin) measureLocked(now mono.Time) interval {
 	was := t.last
-	t.baseline.look(now)
-	t.last = glance{at: now, baseline: t.baseline.used, sidecar: owncpu.Used(), waiting: waiting(t.baseline.runnable, ownCore())}
+	t.last = glance{at: now, sidecar: owncpu.Used()}
 	iv := interval{
-		span: now.Sub(was.at), baseline: t.last.baseline - was.baseline, sidecar: t.last.sidecar - was.sidecar,
-		waiting: [2]int{was.waiting, t.last.waiting}, unasked: was.unasked, before: was.before,
-		waited: t.baseline.endWaits(),
+		span: now.Sub(was.at), baseline: t.baseline.readClocks(), sidecar: t.last.sidecar - was.sidecar,
+		unasked: was.unasked, before: was.before,
 	}
 	if c := t.copy; c != nil {
-		before := c.used
-		c.look(now)
-		iv.copy = c.used - before
+		iv.copy, iv.loading = c.readClocks(), !c.listens
 		t.sight.Extra += iv.copy
-		iv.loading = !c.listens
+		t.last.computing = iv.copy > 0
 		t.last.unasked = c.served && len(t.calls) == 0 && now.Sub(t.calledAt) >= spinAfter
 	}
-	if t.last.waiting > 0 {
-		t.baseline.beginWaits()
-	}
-	if was.waiting == 0 {
-		t.last.before = iv.copy + iv.sidecar
+	t.baseline.readThreads(now)
+	t.last.waiting = waiting(t.baseline.runnable, ownCore())
+	iv.waiting = [2]int{was.waiting, t.last.waiting}
+	iv.waited, iv.lost = t.baseline.readWaits(now, iv.baseline)
+	t.last.before = iv.copy + iv.sidecar
+	if was.waiting > 0 { // It has been counted.
+		t.last.before = 0
 	}
 	return iv
 }

@@ -23,11 +23,11 @@ func (t *Twin) keepReviewing(ctx context.Context) error {
 		t.mu.Lock()
 		held, misplaced := t.heldLocked(mono.Now()), t.misplaced
 		t.mu.Unlock()
-		switch {
-		case held == told:
-		case held == "":
+		switch held {
+		case told:
+		case "":
 			t.log.Info("the twin takes extra work again")
-		case held == Misplaced:
+		case Misplaced:
 			t.log.Error("the twin does no extra work", "reason", held, "advice", misplaced)
 		default:
 			t.log.Warn("the twin does no extra work", "reason", held, "advice", advice[held])
@@ -83,12 +83,13 @@ func (t *Twin) review() (err error) {
 	}
 	t.change(func() {
 		now := mono.Now()
-		t.baseline.look(now)
+		t.baseline.readThreads(now)
 		t.baseline.adoptChildren(now)
 		if t.baseline.processes[t.cfg.Beside] == nil {
 			err = fmt.Errorf("baseline's process %d has ended", t.cfg.Beside)
 		}
 		if t.copy != nil {
+			t.copy.readThreads(now)
 			t.copy.adoptChildren(now)
 			err = errors.Join(err, t.copy.tie())
 		}
