@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from fleet import HOSTS, IDLE_HOSTS, PROXY_BASELINE, RESERVED_POOLS, Fleet
+from fleet import HOSTS, IDLE_HOSTS, PROXY_BASELINE, PROXY_WEB, RESERVED_POOLS, Fleet
 
 
 @dataclass(frozen=True)
@@ -49,6 +49,13 @@ def proxies_before_idle_copies(fleet: Fleet) -> list[str]:
     return [*heavy_only(fleet), "--deep"]
 
 
+def twins(fleet: Fleet) -> list[str]:
+    fleet.start_twins()
+    for copy in IDLE_HOSTS:
+        fleet.until_it_works(fleet.get, copy + PROXY_WEB, "/readyz")
+    return [*heavy_only(fleet), "--deep"]
+
+
 SET_UPS = {
     # Baseline only computes, so the heavy model barely fits under its p99.
     "tight": SetUp(
@@ -68,6 +75,7 @@ SET_UPS = {
             "timeout-idle": Arm(False, deep_in_idle_copies, "0.9/0.6/2"),
             "ebb": Arm(True, proxies_before_baseline),
             "ebb-idle": Arm(True, proxies_before_idle_copies),
+            "ebb-twin": Arm(True, twins),
         },
     ),
 }

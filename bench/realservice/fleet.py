@@ -122,6 +122,17 @@ class Fleet:
         )
         self.until_it_works(self.get, backend + PROXY_WEB, "/readyz")
 
+    def start_twins(self) -> None:
+        """Starts a twin beside each reserved host, as docs/twin.md says. It moves to that host's core by itself."""
+        for pool, host, copy in zip(RESERVED_POOLS, HOSTS, IDLE_HOSTS, strict=True):
+            self.start(
+                f"{pool}-twin",
+                self.front_core,
+                *("ebb", "twin", "--pool", pool, "--beside", f":{self.first_port + host}"),
+                *("--backend", f"http://{self.address(copy)}", "--http", self.address(copy + PROXY_WEB), "--"),
+                *("python", HERE / "host.py", pool, self.first_port + copy, self.first_port + REDIS),
+            )
+
     def reclaim(self) -> None:
         """Takes the replicas away with no notice, and their proxies with them."""
         self.kill(*(name for i, model in enumerate(MODELS) for name in (f"model{i}", f"proxy{model}")))

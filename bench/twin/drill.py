@@ -1,6 +1,6 @@
-"""Follows docs/twin.md with the real service's FAISS and LightGBM hosts, and then kills and hangs the twins under load.
+"""Follows docs/twin.md with the FAISS and LightGBM hosts, and then kills and hangs the twins under load.
 
-Run it in the folder that ../realservice/run.sh has set up, with that folder's Python, `ebb` and `front`, on four cores:
+Run it on four cores, in the folder that ../realservice/run.sh has set up, with its Python, `ebb` and `front`:
 
     PYTHONPATH=bench/realservice python bench/twin/drill.py FIRST_PORT
 """
@@ -14,24 +14,13 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from fleet import FRONT, HERE, HOSTS, IDLE_HOSTS, PROXY_WEB, REDIS, RESERVED_POOLS, Fleet
+from fleet import FRONT, HOSTS, RESERVED_POOLS, Fleet
 
 PHASE_SECONDS = 12
 CONFIG = """
 pools: {retrieval: {kind: reserved}, ranking: {kind: reserved}}
 plans: {deep: {version: v1, uses: {retrieval: 8ms, ranking: 8ms}, mode: live}}
 """
-
-
-def start_twins(fleet: Fleet) -> None:
-    for pool, host, copy in zip(RESERVED_POOLS, HOSTS, IDLE_HOSTS, strict=True):
-        fleet.start(
-            f"{pool}-twin",
-            fleet.front_core,  # It moves to baseline's core by itself.
-            *("ebb", "twin", "--pool", pool, "--beside", f":{fleet.first_port + host}"),
-            *("--backend", f"http://{fleet.address(copy)}", "--http", fleet.address(copy + PROXY_WEB), "--"),
-            *("python", HERE / "host.py", pool, fleet.first_port + copy, fleet.first_port + REDIS),
-        )
 
 
 def sidecars(fleet: Fleet) -> list[int]:
@@ -54,7 +43,7 @@ def main() -> None:
     with Fleet(out, sorted(os.sched_getaffinity(0)), int(sys.argv[1])) as fleet:
         fleet.start_backends(replicas=0)
         fleet.start_ebb(0, out / "ebb.yaml")
-        start_twins(fleet)
+        fleet.start_twins()
         front = ("front", "--address", fleet.address(FRONT))
         fleet.start(
             "front", fleet.front_core, *front, "ebb", "--deep", "--side-call", "20ms", "--hosts", fleet.address(*HOSTS)
@@ -69,7 +58,7 @@ def main() -> None:
             ("sidecars hung", lambda: send(signal.SIGSTOP, sidecars(fleet))),
             ("sidecars woken", lambda: send(signal.SIGCONT, sidecars(fleet))),
             ("sidecars killed", lambda: send(signal.SIGKILL, sidecars(fleet))),
-            ("started again", lambda: start_twins(fleet)),
+            ("started again", fleet.start_twins),
             ("steady", lambda: None),
         ]
         length = f"{PHASE_SECONDS * len(phases)}s"

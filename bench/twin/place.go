@@ -60,6 +60,17 @@ func (p *places) cgroup(dir, file string, value int) (wrapper []string) {
 	return []string{"sh", "-c", `echo $$ > "$0/cgroup.procs" && exec "$@"`, dir}
 }
 
+// throttles is how many periods a quota has ended early.
+func (p *places) throttles() (n float64) {
+	for _, dir := range p.made {
+		stat, _ := os.ReadFile(filepath.Join(dir, "cpu.stat"))
+		var periods, throttled float64
+		_, _ = fmt.Sscanf(string(stat), "nr_periods %f\nnr_throttled %f", &periods, &throttled)
+		n += throttled
+	}
+	return n
+}
+
 // remove waits for a twin's copy, which ends a moment after its sidecar.
 func (p *places) remove() {
 	for _, dir := range slices.Backward(p.made) {

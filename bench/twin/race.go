@@ -15,13 +15,14 @@ import (
 
 // options are the same for all the set-ups of a race.
 type options struct {
-	Ebb    string        `default:"ebb" help:"The binary."`
-	Warmup time.Duration `default:"10s"`
-	For    time.Duration `default:"60s" help:"The length of all spells together."`
-	Spell  time.Duration `default:"1s"`
-	Always bool          `help:"Have no spells without extra work."`
-	Seed   uint64        `default:"1"`
-	Logs   string        `help:"A folder in which to keep the logs."`
+	Ebb     string        `default:"ebb" help:"The binary."`
+	Warmup  time.Duration `default:"10s"`
+	For     time.Duration `default:"60s" help:"The length of all spells together."`
+	Spell   time.Duration `default:"1s"`
+	Always  bool          `help:"Have no spells without extra work."`
+	Freezes int           `help:"Send no load, and time so many freezes of a busy copy."`
+	Seed    uint64        `default:"1"`
+	Logs    string        `help:"A folder in which to keep the logs."`
 }
 
 type raceCmd struct {

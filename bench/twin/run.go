@@ -5,11 +5,15 @@ package main
 import (
 	"encoding/json"
 	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"syscall"
 )
 
@@ -37,6 +41,12 @@ type site struct {
 	// baseline has the addresses and the processes of baseline's copies.
 	addrs []string
 	pids  []int
+	// twin is the last to be started.
+	twin struct {
+		pid          int
+		backend, web string
+	}
+	places *places
 }
 
 func (c *runCmd) Run() (err error) {
@@ -57,18 +67,45 @@ func (c *runCmd) Run() (err error) {
 	if s.log, err = os.Create(filepath.Join(dir, "log")); err != nil {
 		return err
 	}
-	places, err := newPlaces(s.setup)
-	defer places.remove()
+	s.places, err = newPlaces(s.setup)
+	defer s.places.remove()
 	if err != nil {
 		return err
 	}
 	defer s.stop()
-	if err := s.startAll(dir, places); err != nil {
+	if err := s.startAll(dir); err != nil {
 		return err
 	}
-	line, err := s.measure()
+	measure := s.measure
+	if s.Freezes > 0 {
+		measure = s.timeFreezes
+	}
+	line, err := measure()
+	if s.design == "twin" {
+		line += s.reckonedHarm()
+	}
+	log, _ := os.ReadFile(s.log.Name())
+	for _, held := range regexp.MustCompile(`no extra work" reason=(\w+)`).FindAllSubmatch(log, 3) {
+		line += " held:" + string(held[1])
+	}
 	fmt.Println(s.Setup, line)
 	return err
+}
+
+// reckonedHarm is what a twin's guard goes by, over all arms, as a share of baseline's CPU.
+func (s *site) reckonedHarm() string {
+	resp, err := http.Get("http://" + s.twin.web + "/metrics")
+	if err != nil {
+		return " " + err.Error()
+	}
+	defer resp.Body.Close()
+	page, _ := io.ReadAll(resp.Body)
+	read := func(name string) (value float64) {
+		_, rest, _ := strings.Cut(string(page), "\n"+name)
+		_, _ = fmt.Sscan(rest, &value)
+		return value
+	}
+	return fmt.Sprintf(" reckoned %.1f%%", 100*read("ebb_twin_harm_seconds_total")/read("ebb_gate_baseline_busy_seconds_total"))
 }
 
 func (s *site) nextAddr() string {
@@ -76,7 +113,7 @@ func (s *site) nextAddr() string {
 	return "127.0.0.1:" + strconv.Itoa(s.Port)
 }
 
-func (s *site) startAll(dir string, places *places) error {
+func (s *site) startAll(dir string) error {
 	server, relay, config := s.nextAddr(), s.nextAddr(), filepath.Join(dir, "ebb.yaml")
 	plans := fmt.Sprintf("pools:\n  model: {kind: reserved}\nplans:\n  heavy: {uses: {model: %dus}, mode: live}\n", s.callMicros)
 	if err := os.WriteFile(config, []byte(plans), 0o644); err != nil {
@@ -90,14 +127,14 @@ func (s *site) startAll(dir string, places *places) error {
 		return err
 	}
 	for cores := range slices.Chunk(s.Hosts, s.cores) {
-		if err := s.startHost(coreList(cores), places); err != nil {
+		if err := s.startHost(coreList(cores)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (s *site) startHost(cores string, places *places) error {
+func (s *site) startHost(cores string) error {
 	serve := func(addr string) []string {
 		return []string{
 			"env", "GOMAXPROCS=" + strconv.Itoa(s.threads), self(), "serve", addr, "--work", s.work,
@@ -105,14 +142,15 @@ func (s *site) startHost(cores string, places *places) error {
 		}
 	}
 	addr, other := s.nextAddr(), s.nextAddr()
-	pid, err := s.start(cores, places.baseline, serve(addr)...)
+	pid, err := s.start(cores, s.places.baseline, serve(addr)...)
 	if err != nil {
 		return err
 	}
 	sidecar := []string{s.Ebb, s.design, "--pool", "model", "--http", s.nextAddr()}
 	switch s.design {
 	case "twin":
-		_, err = s.start(cores, places.twin, slices.Concat(sidecar, []string{"--beside", strconv.Itoa(pid), "--backend", "http://" + other, "--"}, serve(other))...)
+		s.twin.backend, s.twin.web = other, sidecar[len(sidecar)-1]
+		s.twin.pid, err = s.start(cores, s.places.twin, slices.Concat(sidecar, []string{"--beside", strconv.Itoa(pid), "--backend", "http://" + other, "--"}, serve(other))...)
 	case "proxy":
 		n := strconv.Itoa(s.cores)
 		_, err = s.start(cores, nil, append(sidecar, "--cores", n, "--slots", n, "--keep-free", strconv.Itoa(s.cores/2), "--backend", "http://"+addr, "--baseline", other)...)

@@ -45,10 +45,10 @@ func inOrder(calls []timed) (latencies []float64) {
 }
 
 // kernel is how long baseline's threads ran and waited for a core, and how much of the hosts' cores was stolen.
-type kernel struct{ ran, waited, stolen float64 }
+type kernel struct{ ran, waited, stolen, throttles float64 }
 
 func (k kernel) since(then kernel) kernel {
-	return kernel{k.ran - then.ran, k.waited - then.waited, k.stolen - then.stolen}
+	return kernel{k.ran - then.ran, k.waited - then.waited, k.stolen - then.stolen, k.throttles - then.throttles}
 }
 
 // readKernel leaves out what it cannot read.
@@ -63,6 +63,7 @@ func (s *site) readKernel() (k kernel) {
 			}
 		}
 	}
+	k.throttles = s.places.throttles()
 	proc, _ := procfs.NewDefaultFS()
 	counts, _ := proc.Stat()
 	for _, core := range s.Hosts {
@@ -85,7 +86,7 @@ func (t *tally) sum(rounds []int) (all spell) {
 		all.baseline, all.reply = append(all.baseline, s.baseline...), append(all.reply, s.reply...)
 		all.inOrder = append(all.inOrder, s.inOrder...)
 		all.used, all.spare, all.served, all.failed = all.used+s.used, all.spare+s.spare, all.served+s.served, all.failed+s.failed
-		all.kernel = kernel{all.ran + s.ran, all.waited + s.waited, all.stolen + s.stolen}
+		all.kernel = kernel{all.ran + s.ran, all.waited + s.waited, all.stolen + s.stolen, all.throttles + s.throttles}
 		for reason, n := range s.reasons {
 			all.reasons[reason] += n
 		}
@@ -132,7 +133,9 @@ func (f *front) summary() string {
 		alone := f.tallies[control].sum(rounds)
 		fmt.Fprintf(&line, " p99 %.1fms x%s mean x%.3f cpu x%.3f waits %.1f>%.1f%%", quantile(alone.reply, 0.99), f.ratio(withExtra, rounds),
 			stat.Mean(with.baseline, nil)/stat.Mean(alone.baseline, nil), with.ran/alone.ran, 100*alone.waited/alone.ran, 100*with.waited/with.ran)
-		with.failed += alone.failed
+		if with.failed += alone.failed; f.place == "quota" {
+			fmt.Fprintf(&line, " throttles %.0f>%.0f", alone.throttles, with.throttles)
+		}
 	}
 	if len(f.tallies[gated].spells) > 0 {
 		alone, through := f.tallies[control].sum(rounds), f.tallies[gated].sum(rounds)
