@@ -92,7 +92,6 @@ func newPool(threads int, spin time.Duration) *pool {
 		go func() {
 			for {
 				for began := time.Now(); len(p.parts) == 0 && time.Since(began) < spin; {
-					burn(1)
 				}
 				(<-p.parts)()
 			}

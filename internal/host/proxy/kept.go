@@ -116,7 +116,7 @@ func (b *httpBackend) send(c *keptConn, fresh bool, r *http.Request, request []b
 		return answer{}, false, err
 	}
 	for resp == nil || resp.StatusCode < http.StatusOK && resp.StatusCode != http.StatusSwitchingProtocols {
-		if resp, err = http.ReadResponse(c.answers, r); err != nil { //nolint:bodyclose // read does, and the others have none.
+		if resp, err = http.ReadResponse(c.answers, r); err != nil {
 			return answer{}, true, err
 		}
 	}
