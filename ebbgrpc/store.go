@@ -54,7 +54,7 @@ func (c *StoreConn) NewStream(ctx context.Context, desc *grpc.StreamDesc, method
 }
 
 // ForPlans returns the connection that plans use. Each unary call waits for its plan's turn,
-// and any error but NotFound fails the plan. A plan cannot open streams.
+// and any error but NotFound fails the plan. A plan cannot open streams, and a call without a plan's context is refused.
 func (c *StoreConn) ForPlans() grpc.ClientConnInterface { return plansConn{c.store, c.forPlans} }
 
 type plansConn struct {
@@ -70,11 +70,11 @@ func (c plansConn) Invoke(ctx context.Context, method string, in, out any, opts 
 	return cmp.Or(failure, answer)
 }
 
-func (c plansConn) NewStream(ctx context.Context, desc *grpc.StreamDesc, method string, opts ...grpc.CallOption) (grpc.ClientStream, error) {
+func (c plansConn) NewStream(ctx context.Context, _ *grpc.StreamDesc, _ string, _ ...grpc.CallOption) (grpc.ClientStream, error) {
 	if gate.IsExtra(ctx) {
 		return nil, extra.Refuse(ctx, lanewire.ErrNoStreams)
 	}
-	return c.conn.NewStream(ctx, desc, method, opts...)
+	return nil, c.store.RefuseStray()
 }
 
 func failureOf(answer error) error {

@@ -89,6 +89,17 @@ func TestAPlansCallOnBaselinesConnectionIsMadeThereAndFailsThePlan(t *testing.T)
 	}
 }
 
+func TestACallThatHasLostItsPlansContextIsNotSentAndFailsThePlan(t *testing.T) {
+	forPlans, from := ebbgrpc.Store("features", nil, namedConn{name: "plans"}).ForPlans(), ""
+	res, _ := ebb.Do(t.Context(), ebbtest.Enhanced(t, "deep", nil), ebb.Request{}, base, ebb.Plans[string]{"deep": func(context.Context) (string, error) {
+		_ = forPlans.Invoke(t.Context(), "/test.Store/Get", codes.OK, &from)
+		return "deep", nil
+	}})
+	if from != "" || res.Value != "base" {
+		t.Errorf("the call went to %q, and the result is %+v", from, res)
+	}
+}
+
 func TestThePlansConnectionMakesNoCallOnceThePlanHasEnded(t *testing.T) {
 	forPlans, got := ebbgrpc.Store("features", nil, namedConn{name: "plans"}).ForPlans(), make(chan string, 1)
 	_, _ = ebb.Do(t.Context(), ebbtest.Late(t, "deep"), ebb.Request{}, base, ebb.Plans[string]{"deep": func(ctx context.Context) (from string, err error) {

@@ -87,7 +87,8 @@ func (t *StoreTransport) CloseIdleConnections() {
 	t.forPlans.CloseIdleConnections()
 }
 
-// ForPlans returns the transport that plans use, a clone of baseline's. Each request waits for its plan's turn.
+// ForPlans returns the transport that plans use, a clone of baseline's. Each request waits for its plan's turn,
+// and one without a plan's context is refused.
 //
 // The answer is read whole, up to MaxBody, before RoundTrip returns. One that is larger, does not state
 // its end, or has the status 429 or 5xx fails the plan, and comes back as an error.
@@ -99,9 +100,6 @@ type plansTransport struct {
 }
 
 func (t plansTransport) RoundTrip(r *http.Request) (resp *http.Response, err error) {
-	if _, isExtra := extra.From(r.Context()); !isExtra {
-		return t.Transport.RoundTrip(r)
-	}
 	sent := false
 	err = t.store.OnPlans(r.Context(), func() (err error) {
 		sent = true

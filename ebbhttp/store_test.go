@@ -120,6 +120,23 @@ func TestABodyThatIsNeverClosedStopsPlansOnlyWhileItHasItsConnection(t *testing.
 	}
 }
 
+func TestARequestThatHasLostItsPlansContextIsNotSentAndFailsThePlan(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { t.Error("it was sent") }))
+	defer server.Close()
+	forPlans := &http.Client{Transport: ebbhttp.Store("features", &http.Transport{}).ForPlans()}
+	res, _ := ebb.Do(t.Context(), ebbtest.Enhanced(t, "deep", nil), ebb.Request{}, func(context.Context) (string, error) { return "base", nil },
+		ebb.Plans[string]{"deep": func(context.Context) (string, error) {
+			r, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, server.URL, nil)
+			if resp, err := forPlans.Do(r); err == nil {
+				_ = resp.Body.Close()
+			}
+			return "deep", nil
+		}})
+	if res.Value != "base" {
+		t.Errorf("got %+v", res)
+	}
+}
+
 func TestAStoresErrorsAndCutAnswersFailThePlan(t *testing.T) {
 	read := startStore(t, func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/cut" {

@@ -15,12 +15,12 @@ const connectWithin = 10 * time.Second
 // withholdAfterHandshake keeps back the commands of a plan that has ended during their connection's handshake.
 //
 // go-redis then closes the connection. So another is opened apart from any plan, or a store whose handshake outlasts the cutoff would never have one.
-func withholdAfterHandshake(c *redis.Client) {
+func withholdAfterHandshake(c *redis.Client, admitted admittedKey) {
 	var connecting atomic.Bool
 	onConnect := c.Options().OnConnect
 	c.Options().OnConnect = func(ctx context.Context, conn *redis.Conn) error {
 		if onConnect != nil {
-			if err := onConnect(ctx, conn); err != nil {
+			if err := onConnect(context.WithValue(ctx, admitted, true), conn); err != nil {
 				return err
 			}
 		}

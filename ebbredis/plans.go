@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/redis/go-redis/v9"
@@ -13,10 +14,10 @@ import (
 	"github.com/lanternfeed/ebb/internal/client"
 )
 
-var (
-	errSubscribes = errors.New("ebbredis: a plan cannot subscribe, since a subscription is not a read that ends")
-	errNoContext  = errors.New("ebbredis: a call on the plans' client needs its plan's context, which context.Background and AutoPipeline drop")
-)
+var errSubscribes = errors.New("ebbredis: a plan cannot subscribe, since a subscription is not a read that ends")
+
+// upkeep is the commands that need no plan: go-redis's own for its connections, health checks, and the loading of scripts.
+var upkeep = []string{"auth", "client", "hello", "ping", "readonly", "script", "select"}
 
 // A reader makes the round trips of the plans' client, and judges their answers.
 type reader struct {
@@ -33,26 +34,32 @@ func hookPlans(s *client.Store, baseline, forPlans redis.UniversalClient) {
 	}
 	forPlans.AddHook(onDial{r.readWithContext, noSubscriptions})
 	if single, ok := forPlans.(*redis.Client); ok {
-		withholdAfterHandshake(single)
+		r.prepare(single, baseline)
 	}
 	eachShard(forPlans, func(shard *redis.Client) {
 		shard.AddHook(onDial{r.read, noSubscriptions})
-		withholdAfterHandshake(shard)
+		r.prepare(shard, baseline)
 	})
+}
+
+// prepare is for a client that has connections of its own.
+func (r *reader) prepare(c *redis.Client, baseline redis.UniversalClient) {
+	dropSharedLimiter(&c.Options().Limiter, baseline)
+	withholdAfterHandshake(c, admittedKey{r})
 }
 
 // admittedKey marks a call that has passed a reader's hook. It meets that again at a shard, and in a handshake.
 type admittedKey struct{ *reader }
 
-// readWithContext refuses what may be a plan's call that would take no turn. It lets a health check pass.
+// readWithContext refuses what may be a plan's call that would take no turn.
 func (r *reader) readWithContext(ctx context.Context, cmds []redis.Cmder, next sender) error {
-	if ctx != context.Background() {
+	if _, isExtra := extra.From(ctx); isExtra || ctx.Value(admittedKey{r}) != nil {
 		return r.read(ctx, cmds, next)
 	}
-	if len(cmds) == 1 && cmds[0].Name() == "ping" {
-		return next(context.WithValue(ctx, admittedKey{r}, true), cmds)
+	if slices.ContainsFunc(cmds, func(cmd redis.Cmder) bool { return !slices.Contains(upkeep, cmd.Name()) }) {
+		return failAll(cmds, fmt.Errorf("%w: %w", context.Canceled, r.store.RefuseStray()))
 	}
-	return failAll(cmds, errNoContext)
+	return next(context.WithValue(ctx, admittedKey{r}, true), cmds)
 }
 
 // read tells earlier hooks of a refusal as of a caller that has left, since one such as a circuit breaker may also serve baseline.

@@ -3,6 +3,7 @@ package ebbredis
 import (
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 
 	"github.com/redis/go-redis/v9"
@@ -32,4 +33,19 @@ func settings(c redis.UniversalClient) string {
 		protocol = 3
 	}
 	return fmt.Sprintf("DB %d and Protocol %d%s", db, protocol, shards)
+}
+
+// dropSharedLimiter takes baseline's Limiter from a client of the plans', whose load and failures would have it refuse baseline.
+func dropSharedLimiter(limiter *redis.Limiter, baseline redis.UniversalClient) {
+	var baselines redis.Limiter
+	switch c := baseline.(type) {
+	case interface{ Options() *redis.Options }:
+		baselines = c.Options().Limiter
+	case interface{ Options() *redis.RingOptions }:
+		baselines = c.Options().Limiter
+	}
+	// One that cannot be compared may be the same.
+	if baselines != nil && (!reflect.ValueOf(baselines).Comparable() || baselines == *limiter) {
+		*limiter = nil
+	}
 }

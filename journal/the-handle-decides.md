@@ -55,6 +55,10 @@ Releasing the reply at once, while the plan runs on, was rejected by reasoning. 
 
 **The default spool.** It was held to the rule for `/tmp`, where anyone can take a name. So a link to a volume, or a volume of another owner, was passed over in silence for a folder that the container loses. Under the user's home it is now taken as it is, and one that exists and cannot be written is logged. Setting `EBB_SPOOL` stranded what the default held, so every default is now read. The cost is that `EBB_SPOOL` alone no longer keeps a test's mock ledger from the account's outcomes: set `XDG_STATE_HOME` too.
 
+**A call on the plans' client with another context** was sent with no turn, unless that was exactly `context.Background()` on Redis. A plan that ignored its failure was served. All three clients now refuse it. Nothing says whose it was, so it fails every plan in progress in the process, in Python too. That costs a plan two atomic loads. Failing only the plans that list the store was not built, since a plan may also read one that it does not list. go-redis sends its own `AUTH` through the hooks with no context, so seven commands of upkeep pass.
+
+**A shared `Limiter`.** The manual gives both clients the same options, so a dead replica opened baseline's breaker. The plans' client now loses a limiter that is baseline's. Failing the plans, as for another `DB`, would have punished those who followed the manual.
+
 ## Not done
 
 `ebb.Read` and Python's `ebb.read` wrap a client that Ebb cannot see, so they still judge by the context or the task. Making them the plan's own would have deleted `detached.go` and `_flights.py`. But a program for 0.5 that shares such a read would then fail requests after an upgrade, with no warning.

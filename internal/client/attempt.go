@@ -39,6 +39,8 @@ type attempt struct {
 	// admitted is nil unless the plan must wait for the dispatcher's leave, which then arrives there.
 	admitted wait.Signal
 	versions served.Log
+	// earlierStray is lastStray as it was at the start.
+	earlierStray *error
 
 	// The rest is guarded by the route's lock.
 	place    *place.Attempt
@@ -61,6 +63,7 @@ type attempt struct {
 // newAttempt begins an order. With open, the dispatcher hears of it before its first call.
 func (c *Client) newAttempt(ctx context.Context, o place.Order, open bool, onVerdict func(*attempt)) *attempt {
 	a, r := &attempt{client: c, ending: choose.Chosen, onVerdict: onVerdict, tether: extra.Tether{Escapes: &c.escapes}}, c.route
+	a.earlierStray = lastStray.Load()
 	a.ctx, a.cancel = context.WithTimeout(ctx, o.Cutoff.Sub(mono.Now()))
 	r.step(func(now mono.Time) {
 		line, _ := r.core.Current()
@@ -181,6 +184,9 @@ func (a *attempt) spoil(why error) {
 // plan began has ended well, and neither the cutoff nor the caller can have cut it short.
 func (a *attempt) succeed() {
 	a.step(func(now mono.Time) {
+		if stray := lastStray.Load(); stray != a.earlierStray {
+			a.spoiled = cmp.Or(a.spoiled, *stray)
+		}
 		switch {
 		case now.Add(a.cutShort) > a.place.Cutoff || a.ctx.Err() != nil:
 			a.missLocked(now)

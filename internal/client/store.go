@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/extra"
@@ -75,10 +76,10 @@ func outliving(work context.Context) (context.Context, context.CancelFunc) {
 	}
 }
 
-// OnPlans makes a call on the plans' client. A plan's waits for its turn, and is not made once the plan has ended, even if it was detached.
+// OnPlans makes a call on the plans' client. It waits for its plan's turn, and is not made once the plan has ended, even if it was detached.
 func (s *Store) OnPlans(ctx context.Context, call func() error) error {
 	if _, isExtra := extra.From(ctx); !isExtra {
-		return call()
+		return s.RefuseStray()
 	}
 	plan, stage, err := storeStage(ctx, s.Name)
 	if err != nil {
@@ -90,6 +91,17 @@ func (s *Store) OnPlans(ctx context.Context, call func() error) error {
 		}
 		return plan.attempt.readInTurn(stage, timed(call))
 	})
+}
+
+// lastStray is the error of the process's last call on a plans' client that had no plan's context.
+var lastStray atomic.Pointer[error]
+
+// RefuseStray returns the error for such a call, which would take no turn. Any plan in progress may
+// have made it, and may ignore the error, so none of them is served.
+func (s *Store) RefuseStray() error {
+	err := fmt.Errorf("ebb: a call on the plans' client of the store %q lacked its plan's context, which fails every plan in progress", s.Name)
+	lastStray.Store(&err)
+	return err
 }
 
 // PlanHasEnded is false outside a plan.

@@ -1,5 +1,6 @@
 import asyncio
 import contextlib
+import contextvars
 import functools
 import inspect
 import operator
@@ -612,6 +613,19 @@ def failure_of(agent, plan="heavy"):
     _, f = agent.expect(_wire.RETURN)
     agent.result(request, "failed", patience=PATIENCE)
     return (f.integer(), f.text())[1]
+
+
+def test_a_plan_that_catches_the_error_of_a_call_without_its_context_fails(agent, client, meanwhile, options):
+    with ebb.redis.store("features", lambda: redis.Redis(**options)) as store:
+
+        def careless():
+            with contextlib.suppress(ebb.PlanError):
+                contextvars.Context().run(for_plans(store).get, "k")
+
+        for plan, fails in (careless, True), (str, False):
+            result = meanwhile(client.do, ebb.Request(), str, {"heavy": plan})
+            assert ("lacks the plan's context" in failure_of(agent)) == fails
+            result.result()
 
 
 def test_a_plan_that_keeps_calling_baselines_client_is_rationed_and_told_why(agent, client, meanwhile, options):

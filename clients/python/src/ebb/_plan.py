@@ -4,7 +4,7 @@ import time
 from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
-from typing import Any, NamedTuple, TypeVar
+from typing import Any, ClassVar, NamedTuple, TypeVar
 from urllib.parse import quote
 
 from . import _cpu, _ration, _wire
@@ -24,6 +24,8 @@ _SLICE = 200e-6  # seconds for which a local stage computes before it gives way
 class Run:
     """One attempt of a plan."""
 
+    last_stray: ClassVar[list[str]] = []  # the error of the process's last store call that had lost its plan
+
     def __init__(self, session: Session, ident: int, deadline: float, plan: str) -> None:
         self.ration = _ration.of(plan, session.rations)
         self.session, self.id, self.deadline = session, ident, deadline
@@ -33,6 +35,7 @@ class Run:
         self.flushing = False
         self.outlived = False  # whether work that it started has read long after its cutoff
         self.borrowed = False  # whether it has called baseline's client of a store
+        self.earlier_stray = Run.last_stray
         self.reads: set[int] = set()
         self.on_join: set[Callable[[], None]] = set()  # are called when baseline comes to await one of its tasks
         self.interrupt: Callable[[], object] = lambda: None
@@ -141,6 +144,8 @@ class Scope:
     def returned(self, error: BaseException | None) -> None:
         if error is not None:
             self.run.blame(error)
+        if (stray := Run.last_stray) is not self.run.earlier_stray:
+            self.run.blame(PlanError(*stray))
         needed, self._needed = self._needed.copy(), {}
         given_up = any(hand.reaches_the_plan() and not has_run() for (_, hand), has_run in needed.items())
         run, unfinished = self.run, len(self._unfinished)
@@ -312,6 +317,15 @@ def scope_for(what: str) -> Scope:
     if scope is None:
         raise PlanError(f"ebb: {what} was used outside a plan, or on a thread that lacks the plan's context")
     return scope
+
+
+def scope_for_a_read(what: str) -> Scope:
+    """Any plan in progress may have made a call that has lost its plan, and may catch the error. So none is served."""
+    try:
+        return scope_for(what)
+    except PlanError as error:
+        Run.last_stray = [f"{error}, which fails every plan in progress"]
+        raise
 
 
 def time_left() -> float | None:

@@ -6,7 +6,7 @@ from contextvars import ContextVar
 from typing import Any
 
 from . import _threads, aio
-from ._plan import Scope, current, scope_for
+from ._plan import Scope, current, scope_for_a_read
 from ._read import OwnRead, borrowing, for_baseline
 
 Method = Callable[..., Any]  # redis-py's are untyped, and return an awaitable under asyncio
@@ -63,7 +63,7 @@ def on_plans(store: str, is_async: bool, round_trip: Method) -> Method:
     def call(*args: object, **options: object) -> object:
         if in_read.get() or (args == ("PING",) and current.get() is None):
             return round_trip(*args, **options)
-        scope = scope_for("the plans' Redis client")
+        scope = scope_for_a_read("the plans' Redis client")
         if is_async:
             return scope.async_step(lambda: in_turn_async(scope, args, options))
         return in_turn(scope, args, options)
