@@ -406,13 +406,22 @@ func isReadable(signed string) bool { return must(base64.RawURLEncoding.DecodeSt
 func TestInARollingUpgradeAnOldNodeCanCopyButNotRebuild(t *testing.T) {
 	previous, all := previousVersion(t), newMachines(t, 3)
 	flags, old := all.asGroups("")[1:], all[2]
+	for _, m := range all { // A ledger whose members have all been new takes on a format that the old one cannot read.
+		m.program = previous
+	}
 	all.start(flags...)
-	if spawnEbb(t, append([]string{"bootstrap"}, flags...)...).wait() != 0 {
+	if spawn(t, nil, previous, append([]string{"bootstrap"}, flags...)...).wait() != 0 {
 		t.Fatal("no cluster was created")
+	}
+	for i, m := range all[:2] {
+		all.awaitWhole()
+		m.server.end(syscall.SIGTERM)
+		m.program = ""
+		all[i : i+1].start(flags...)
 	}
 	all.awaitWhole()
 	all[2:].kill()
-	old.program, old.dir = previous, t.TempDir()
+	old.dir = t.TempDir()
 	all[2:].start(flags...)
 	all.awaitWhole()
 

@@ -34,6 +34,7 @@ const (
 )
 
 func TestMain(m *testing.M) {
+	slowtest.AssumeCalm()
 	if os.Getenv(asEbb) != "" {
 		main()
 	}

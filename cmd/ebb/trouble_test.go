@@ -18,17 +18,11 @@ import (
 	"github.com/lanternfeed/ebb/ebbhttp"
 	"github.com/lanternfeed/ebb/gate"
 	"github.com/lanternfeed/ebb/internal/base/slowtest"
-	"github.com/lanternfeed/ebb/internal/client/script"
 	"github.com/lanternfeed/ebb/internal/ops/admin"
 	"github.com/lanternfeed/ebb/internal/wire/lanewire"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 	"github.com/lanternfeed/ebb/transport"
 )
-
-// startUnstalled starts a service for which a busy machine is no rival to the cause under test.
-func startUnstalled(t *testing.T, as transport.Config, call func(context.Context) error, relay string) *service {
-	return startServiceOf(t, ebb.Config{Relays: []string{relay}, Transport: as, Logger: quiet, Script: script.Script{Unstalled: true}}, call)
-}
 
 // awaitCause waits until one kind of constraint keeps most requests from the plan, and quotes the words.
 func awaitCause(t *testing.T, server, kind, words string) {
@@ -59,7 +53,7 @@ func TestACellThatHasLostItsGatesIsExplained(t *testing.T) {
 	}
 	var fronts []*service
 	for _, cell := range []string{"east", "east", "east", "west"} {
-		fronts = append(fronts, startServiceOf(t, ebb.Config{Relays: relays, Cell: cell, Logger: quiet, Script: script.Script{Unstalled: true}}, callOverHTTP))
+		fronts = append(fronts, startServiceOf(t, ebb.Config{Relays: relays, Cell: cell, Logger: quiet}, callOverHTTP))
 	}
 	for _, front := range fronts {
 		awaitMore(t, "replies from each cell's gate", &front.enhanced, 20)
@@ -104,7 +98,7 @@ func TestAModelThatAnswers404ReadsAsThat(t *testing.T) {
 	var plain transport.Config
 	pilot := startPilot(t, writeFile(t, "ebb.yaml", modelConfig), plain)
 	spawnEbb(t, "proxy", "--pool", "model", "--backend", backend.URL, "--slots", "8", "--relay", pilot.Relay, "--http", freeAddr())
-	front := startUnstalled(t, plain, func(ctx context.Context) error {
+	front := startService(t, plain, func(ctx context.Context) error {
 		resp, err := ebbhttp.Stage("model").RoundTrip(must(http.NewRequestWithContext(ctx, http.MethodPost, "http://model/predict", nil)))
 		if err != nil {
 			return err
@@ -143,7 +137,7 @@ func TestAGateThatNoDispatcherReachesIsExplained(t *testing.T) {
 	pilot := startPilot(t, writeFile(t, "ebb.yaml", modelConfig), transport.Config{})
 	g := must(gate.New(gate.Config{Pool: "model", NoInterceptors: true, Slots: 4, Advertise: freeAddr(), Relays: []string{pilot.Relay}, Logger: quiet}))
 	defer g.Close()
-	startUnstalled(t, transport.Config{}, callOverHTTP, pilot.Relay)
+	startService(t, transport.Config{}, callOverHTTP, pilot.Relay)
 	awaitCause(t, pilot.Server, "dispatcher", "reaches none of the cell's gates")
 }
 
@@ -153,7 +147,7 @@ func TestAClientWithNoDispatcherIsExplained(t *testing.T) {
 	pilot := startPilot(t, writeFile(t, "ebb.yaml", modelConfig), transport.Config{})
 	startReplica(t, transport.Config{}, pilot.Relay)
 	// The connection for the lease is the only one that does not open with a dispatcher's hello.
-	front := startUnstalled(t, transport.Config{Wrap: func(conn net.Conn, _ string) net.Conn { return &noDispatch{Conn: conn} }}, callOverHTTP, pilot.Relay)
+	front := startService(t, transport.Config{Wrap: func(conn net.Conn, _ string) net.Conn { return &noDispatch{Conn: conn} }}, callOverHTTP, pilot.Relay)
 	awaitCause(t, pilot.Server, "dispatcher", "a firewall")
 	var reasons []ebb.Reason
 	for _, count := range front.Stats().Requests {

@@ -9,6 +9,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/base/pulse"
 	"github.com/lanternfeed/ebb/internal/base/spelling"
+	"github.com/lanternfeed/ebb/internal/base/virtual"
 	"github.com/lanternfeed/ebb/internal/client/choose"
 	"github.com/lanternfeed/ebb/internal/client/place"
 	"github.com/lanternfeed/ebb/internal/client/room"
@@ -140,7 +141,7 @@ func (c *Client) decide(now mono.Time, in *choose.Input, process *Process) (d ch
 	if c.script.Decide != nil {
 		d = c.script.Decide(new(*in)) // A copy, or every request's would be on the heap.
 	} else {
-		if !c.script.Unstalled {
+		if !c.script.Unstalled && !virtual.Calm() {
 			in.Stalls = process.stalls.Load()
 		}
 		if d = c.chooser.Decide(now, in, rand.Uint64()); d.Plan != nil {

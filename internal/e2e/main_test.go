@@ -12,6 +12,7 @@ import (
 )
 
 func TestMain(m *testing.M) {
+	slowtest.AssumeCalm()
 	slowtest.Overlap()
 	goleak.VerifyTestMain(m)
 }

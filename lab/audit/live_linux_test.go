@@ -32,6 +32,11 @@ type site struct {
 	read int
 }
 
+func TestMain(m *testing.M) {
+	slowtest.AssumeCalm()
+	m.Run()
+}
+
 func must(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {

@@ -26,6 +26,7 @@ import (
 )
 
 func TestMain(m *testing.M) {
+	slowtest.AssumeCalm()
 	node.Intercept(nil)
 	os.Exit(m.Run())
 }

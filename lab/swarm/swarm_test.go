@@ -15,6 +15,7 @@ import (
 var partArgs = []string{"swarm-part"}
 
 func TestMain(m *testing.M) {
+	slowtest.AssumeCalm()
 	if !slices.Equal(os.Args[1:], partArgs) {
 		os.Exit(m.Run())
 	}

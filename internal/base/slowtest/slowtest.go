@@ -8,7 +8,10 @@ import (
 	"runtime/debug"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
+
+	"github.com/lanternfeed/ebb/internal/base/virtual"
 )
 
 // Sweep skips a test that computes or waits for long, unless EBB_TEST_SWEEPS is set.
@@ -38,8 +41,20 @@ func Alone(t *testing.T) {
 // RealTime skips a claim about real milliseconds, which only a quiet machine can judge. bench/realtime runs those.
 func RealTime(t *testing.T) {
 	t.Helper()
-	if os.Getenv("EBB_TEST_REAL_TIME") == "" {
+	if os.Getenv(realTime) == "" {
 		t.Skip("it needs a quiet machine: run bench/realtime")
+	}
+}
+
+const realTime = "EBB_TEST_REAL_TIME"
+
+// AssumeCalm is virtual.AssumeCalm, except for benchmarks and bench/realtime. Call it first in TestMain of a package that tests wiring.
+func AssumeCalm() {
+	if slices.ContainsFunc(os.Args, func(arg string) bool { return strings.HasPrefix(arg, "-test.bench") }) {
+		_ = os.Setenv(realTime, "1") // The processes that it starts must know too.
+	}
+	if os.Getenv(realTime) == "" {
+		virtual.AssumeCalm()
 	}
 }
 

@@ -14,7 +14,6 @@ import (
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/client/choose"
-	"github.com/lanternfeed/ebb/internal/client/script"
 	"github.com/lanternfeed/ebb/internal/control/meter"
 	"github.com/lanternfeed/ebb/internal/control/peer"
 	"github.com/lanternfeed/ebb/internal/ops/config"
@@ -138,7 +137,7 @@ func TestAClusterWorksWithAllOfItsLimitsAtOnce(t *testing.T) {
 
 // awaitEnhanced offers the last plan of the last service, at the last endpoint and in the last segment.
 func (f fullConfig) awaitEnhanced(t *testing.T, relay string) {
-	client := must(ebb.New(ebb.Config{Relays: []string{relay}, Service: f.name("v", f.services-1), Logger: quiet, Script: script.Script{Unstalled: true}}))(t)
+	client := must(ebb.New(ebb.Config{Relays: []string{relay}, Service: f.name("v", f.services-1), Logger: quiet}))(t)
 	defer client.Close()
 	req := ebb.Request{Endpoint: f.name("e", meter.MaxEndpoints-1), Segment: f.name("g", config.MaxSegments-1)}
 	plans := ebb.Plans[bool]{f.name("n", f.services*f.plansEach-1): func(ctx context.Context) (bool, error) {

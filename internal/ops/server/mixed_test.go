@@ -16,7 +16,6 @@ import (
 	"github.com/lanternfeed/ebb/gate"
 	"github.com/lanternfeed/ebb/internal/base/bubble"
 	"github.com/lanternfeed/ebb/internal/base/slowtest"
-	"github.com/lanternfeed/ebb/internal/client/script"
 	"github.com/lanternfeed/ebb/internal/ops/admin"
 	"github.com/lanternfeed/ebb/internal/ops/server"
 	"github.com/lanternfeed/ebb/transport"
@@ -92,7 +91,7 @@ func (f *mixedFleet) startGate(zone string) {
 // startFrontEnd offers one of the plans in each request, until end is called.
 func (f *mixedFleet) startFrontEnd(workers uint64, service, zone string, plans ...string) (end func()) {
 	client := must(ebb.New(ebb.Config{
-		Relays: []string{f.relay}, Service: service, Zone: zone, Logger: slog.New(slog.DiscardHandler), Script: script.Script{Unstalled: true},
+		Relays: []string{f.relay}, Service: service, Zone: zone, Logger: slog.New(slog.DiscardHandler),
 	}))(f.t)
 	ctx, cancel := context.WithCancel(f.t.Context())
 	var load sync.WaitGroup
