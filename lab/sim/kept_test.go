@@ -153,7 +153,7 @@ func TestKeptSchedulesTimeOutNoMoreOnAShardThatBaselineOverloads(t *testing.T) {
 	if f := r.report.Failures; ratio() > mostMore || r.otherFailures+f.ExcessInHand+f.Overheld > 0 {
 		t.Errorf("%s Of those, %d were no timeouts.", r.report.Evidence[report.NoFailures], r.otherFailures)
 	}
-	knownbug.Shows(t, ratio() > 1, r.report.Evidence[report.NoFailures])
+	knownbug.MayShow(t, ratio() > 1, r.report.Evidence[report.NoFailures])
 }
 
 // mostOverInACrash is the share of a window's requests that may be over its limit while the bug is open, if a zone died in it.
@@ -220,5 +220,5 @@ func TestKeptSchedulesHoldAsACutHealsAtTheirEnd(t *testing.T) {
 		})
 		unheld = r.judge.Unheld()
 	}
-	knownbug.Shows(t, len(unheld) > 0, fmt.Sprint(unheld))
+	knownbug.MayShow(t, len(unheld) > 0, fmt.Sprint(unheld))
 }

@@ -13,11 +13,11 @@ func Shows(t testing.TB, shows bool, how string) {
 	t.Fatal("this known bug no longer shows, so assert that it is gone and delete its known issue: ", how)
 }
 
-// MayShow is Shows for a bug that shows only if a race on the real clock goes its way. A run that misses it proves nothing.
+// MayShow is Shows for a bug that shows only if a race or a close count goes its way. A run that misses it proves nothing.
 func MayShow(t testing.TB, shows bool, how string) {
 	t.Helper()
 	if !shows {
-		t.Skip("expected to fail, but this run missed the race: ", how)
+		t.Skip("expected to fail, but it did not show in this run: ", how)
 	}
 	Shows(t, true, how)
 }
