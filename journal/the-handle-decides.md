@@ -59,6 +59,8 @@ Releasing the reply at once, while the plan runs on, was rejected by reasoning. 
 
 **A shared `Limiter`.** The manual gives both clients the same options, so a dead replica opened baseline's breaker. The plans' client now loses a limiter that is baseline's. Failing the plans, as for another `DB`, would have punished those who followed the manual.
 
+After these fixes the tester's own programs were run once each, on real processes and at a load of about 200 on 32 cores. No request of 1,261 failed on the shared fill. Plans ran again after an unclosed body. The first of 95,000 values won in three rounds of three, and all eight placings of the spool were sent. [Names](bugs/bug-mistyped-name-escapes-limit.md) have their own entry.
+
 ## Not done
 
 `ebb.Read` and Python's `ebb.read` wrap a client that Ebb cannot see, so they still judge by the context or the task. Making them the plan's own would have deleted `detached.go` and `_flights.py`. But a program for 0.5 that shares such a read would then fail requests after an upgrade, with no warning.
