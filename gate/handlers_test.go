@@ -76,3 +76,17 @@ func TestAGateServesNoGRPCHandlerUntilToldOfItsInterceptors(t *testing.T) {
 		})
 	}
 }
+
+func TestTheTunnelsNameIsNoWayToAnUnguardedOpaqueHandler(t *testing.T) {
+	t.Setenv("EBB_NO_INTERCEPTORS", "")
+	g, err := New(Config{Pool: "p", Slots: 4, Logger: slog.New(slog.DiscardHandler)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = g.Close() })
+	g.HandleOpaque(func(_ context.Context, _ string, in []byte) ([]byte, error) { return in, nil })
+	reply := g.services.Serve(t.Context(), &pb.LaneCall{Method: pb.Tunnel_RoundTrip_FullMethodName})
+	if err := lanewire.ErrorOf(reply); status.Code(err) != codes.FailedPrecondition {
+		t.Errorf("it got %v", err)
+	}
+}

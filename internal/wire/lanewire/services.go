@@ -119,13 +119,13 @@ func (s *Services) metadataOf(call *pb.LaneCall) metadata.MD {
 }
 
 func (s *Services) answer(ctx context.Context, call *pb.LaneCall, o observers) ([]byte, error) {
-	if s.Refusal != nil && hooked(call.Method) {
-		return nil, s.Refusal
-	}
 	s.mu.RLock()
 	m, known := s.methods[call.Method]
 	other := s.other
 	s.mu.RUnlock()
+	if s.Refusal != nil && (!known || hooked(call.Method)) {
+		return nil, s.Refusal
+	}
 	if !known && other == nil {
 		return nil, status.Errorf(codes.Unimplemented, "unknown method %.200q", call.Method)
 	}
