@@ -33,13 +33,18 @@ const (
 	noRule       rule = "no rule"
 	refusalsOnly rule = "refusals only"
 	headroom     rule = "headroom"
+	noProof      rule = "headroom, with no proof of a queue"
 )
 
 // run takes the chance of an arrival in a step, given how many baseline calls are open.
 func run(seed uint64, r rule, queues bool, arrives func(open int) float64) (extra, refused int) {
 	var h *ration.Headroom
-	if r == refusalsOnly || r == headroom {
+	if r != noExtra && r != noRule {
 		h = ration.NewHeadroom(workers, r == refusalsOnly)
+	}
+	var route ration.Route
+	if r != noProof {
+		route = ration.RouteOf([]byte("POST"), []byte("/rank"))
 	}
 	random, open := rand.New(rand.NewPCG(seed, 0)), 0
 	var calls []call
@@ -53,7 +58,7 @@ func run(seed uint64, r rule, queues bool, arrives func(open int) float64) (extr
 		}
 		calls = slices.DeleteFunc(calls, func(c call) bool { return c.left == 0 })
 		if random.Float64() < arrives(open) {
-			if ticket := h.Baseline(now); queues || len(calls) < workers {
+			if ticket := h.Baseline(now).On(route); queues || len(calls) < workers {
 				calls, open = append(calls, call{ticket, callSteps, false}), open+1
 			} else {
 				ticket.End(now, ration.Refused)
@@ -61,7 +66,7 @@ func run(seed uint64, r rule, queues bool, arrives func(open int) float64) (extr
 			}
 		}
 		if r != noExtra && len(calls) < workers-keepFree && h.Shortage(now) == ration.NoShortage {
-			if ticket, ok := h.Extra(now); ok {
+			if ticket, ok := h.Extra(now, route); ok {
 				calls, extra = append(calls, call{ticket, callSteps, true}), extra+1
 			}
 		}
@@ -79,7 +84,7 @@ func main() {
 		{"0.5 workers", random(0.5)}, {"1 worker", random(1)}, {"2 workers", random(2)}, {"3 workers", random(3)},
 		{"8 callers", func(open int) float64 { return float64(workers-open) / 75 }},
 	} {
-		for _, r := range []rule{noExtra, noRule, refusalsOnly, headroom} {
+		for _, r := range []rule{noExtra, noRule, refusalsOnly, headroom, noProof} {
 			var queued, extra, refused int
 			for seed := range uint64(seeds) {
 				q, _ := run(seed, r, true, traffic.arrives)

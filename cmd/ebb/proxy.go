@@ -73,7 +73,7 @@ type proxyCmd struct {
 	Cores    int           `default:"1" help:"How many cores the backend counts as when it is fully used, for its pool's cost_per_hour (default ${default})."`
 	Baseline string        `placeholder:"ADDR" help:"Pass baseline traffic on this address through to the backend."`
 	KeepFree *int          `help:"Slots kept for baseline (default: half with --baseline, else none)."`
-	Queues   bool          `env:"EBB_BACKEND_QUEUES" help:"With --baseline: the backend queues calls past its slots, and does not refuse them. Otherwise the proxy waits to see that."`
+	Queues   bool          `env:"EBB_BACKEND_QUEUES" help:"With --baseline: the backend queues calls past its slots, and does not refuse them. Otherwise the proxy waits to see that on the route that extra work calls."`
 	Notice   time.Duration `default:"200ms" help:"How long work may go on after SIGTERM or POST /reclaim (default ${default})."`
 }
 
@@ -127,7 +127,7 @@ func (c *proxyCmd) Run(ctx context.Context, out *console) error {
 	}
 	defer p.Close()
 
-	return c.serve(ctx, out, gateRoutes(p, ebbprom.Gate(p.Gate())), proxyAddrs{Gate: p.Gate().Addr(), Baseline: p.BaselineAddr()}, func(ctx context.Context) error {
+	return c.serve(ctx, out, gateRoutes(checked{p}, ebbprom.Gate(p.Gate())), proxyAddrs{Gate: p.Gate().Addr(), Baseline: p.BaselineAddr()}, func(ctx context.Context) error {
 		p.Run(ctx)
 		return nil
 	})
@@ -165,6 +165,11 @@ type gated interface {
 	Reclaim()
 	Resume()
 }
+
+// checked is a proxy whose /readyz probes its backend.
+type checked struct{ *proxy.Proxy }
+
+func (p checked) Ready() bool { return p.Check() }
 
 func gateRoutes(p gated, metrics ...prometheus.Collector) http.Handler {
 	mux := newMux(p.Ready, metrics...)

@@ -108,6 +108,27 @@ func TestAStopHoldsBackAProxysWarmUp(t *testing.T) {
 	eventually(t, "the warm-up", func() bool { return warmed.Err() != nil })
 }
 
+func TestAProxysReadinessIsItsBackendsCheck(t *testing.T) {
+	t.Parallel()
+	var draining atomic.Bool
+	backend := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if draining.Load() {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+	}))
+	t.Cleanup(backend.Close)
+	var addrs proxyAddrs
+	spawnEbb(t, "proxy", "--json", "--pool", "model", "--backend", backend.URL, "--slots", "2", "--health", "/health",
+		"--relay", freeAddr(), "--http", freeAddr(), "--baseline", freeAddr()).firstJSON(&addrs)
+	for _, want := range []int{http.StatusOK, http.StatusServiceUnavailable, http.StatusOK} {
+		draining.Store(want != http.StatusOK)
+		eventually(t, http.StatusText(want), func() bool {
+			code, _ := fetch(http.DefaultClient, http.MethodGet, addrs.HTTP+"/readyz", nil)
+			return code == want
+		})
+	}
+}
+
 const proxyUnheard = "Confirmed at 0 of 1 gates"
 
 // stopThatNamesACall returns an `ebb stop --wait` that is waiting for a call at the only proxy, whose --http is web.

@@ -129,6 +129,16 @@ func (c *calls) take(id uint32) call {
 	return c.getLocked(id)
 }
 
+// route notes what an open call asks for.
+func (c *calls) route(id uint32, method, target []byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if k, ok := c.open[id]; ok {
+		k.ticket = k.ticket.On(ration.RouteOf(method, target))
+		c.open[id] = k
+	}
+}
+
 // judge notes how the backend has ended a call, which stays open until its answer is known to be whole.
 func (c *calls) judge(id uint32, outcome ration.Outcome) {
 	c.mu.Lock()

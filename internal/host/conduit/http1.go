@@ -65,6 +65,7 @@ func (c *calls) http1Requests(t *tap) error {
 			return errUnreadable
 		}
 		k, persists := c.begin(id, methods[string(words[0])]), string(words[2]) == persistent
+		c.route(id, words[0], words[1])
 		k.Asked()
 		t.advance(len(line))
 		h, err := readHead(t, true)

@@ -57,10 +57,16 @@ func (c *calls) http2Requests(t *tap) (err error) {
 	}
 	t.advance(len(http2Preface))
 	t.limit = maxBlock
-	headers := newHeaderFilter(func(fields []hpack.HeaderField) []hpack.HeaderField { return ForBackend(fields, c.secure) })
+	var newest uint32
+	headers := newHeaderFilter(func(fields []hpack.HeaderField) []hpack.HeaderField {
+		if head := (http2.MetaHeadersFrame{Fields: fields}); head.PseudoValue("path") != "" { // Trailers have none.
+			c.route(newest, []byte(head.PseudoValue("method")), []byte(head.PseudoValue("path")))
+		}
+		return ForBackend(fields, c.secure)
+	})
 	defer func() { err = headers.explain(err) }()
 	t.hold = func([]byte) bool { return true } // Only a part of a frame's header, or of a block of headers, is ever unparsed.
-	for newest := uint32(0); ; {
+	for {
 		f, err := peekFrameHeader(t, 0)
 		if err != nil {
 			return err

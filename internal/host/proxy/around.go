@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/lanternfeed/ebb/gate"
+	"github.com/lanternfeed/ebb/internal/host/ration"
 )
 
 // ErrUnprobed, from Config.Around, leaves the backend's health as it was.
@@ -19,8 +20,8 @@ type owned struct {
 }
 
 func (o owned) attach(g *gate.Gate, guard guard) {
-	o.backend.attach(g, func(ctx context.Context, call func(context.Context) error) error {
-		return guard(ctx, func(ctx context.Context) error { return o.around(ctx, false, call) })
+	o.backend.attach(g, func(ctx context.Context, route ration.Route, call func(context.Context) error) error {
+		return guard(ctx, route, func(ctx context.Context) error { return o.around(ctx, false, call) })
 	})
 }
 

@@ -56,7 +56,7 @@ func TestABackendThatCountsIdleConnectionsRefusesNoBaselineOnceItHasRefusedExtra
 	eventually(t, "the refusal to count", func() bool { return r.headroom.Shortage(began) == ration.Refuses })
 	_ = idle.Close()
 	eventually(t, "two idle connections", func() bool { return open.Load() == 2 })
-	if r.headroom.Size(began) > 0 || !r.post("/", nil) {
+	if r.headroom.Size(began, 0) > 0 || !r.post("/", nil) {
 		t.Error("extra work may take the last connection, or the call was refused")
 	}
 }

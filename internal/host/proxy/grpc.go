@@ -96,7 +96,7 @@ func (b *grpcBackend) attach(g *gate.Gate, guard guard) {
 		caller, codec := asCaller(md), lanewire.CodecOf(strings.Join(incoming["content-type"], ""))
 		var header, trailer metadata.MD
 		var out []byte
-		err := guard(metadata.NewOutgoingContext(ctx, md), func(ctx context.Context) error {
+		err := guard(metadata.NewOutgoingContext(ctx, md), postTo(method), func(ctx context.Context) error {
 			return b.use(true, func(conn *grpc.ClientConn) error {
 				return conn.Invoke(ctx, method, &in, &out, caller, grpc.ForceCodec(codec), grpc.Header(&header), grpc.Trailer(&trailer), grpc.MaxCallRecvMsgSize(lanewire.MaxFrame))
 			})

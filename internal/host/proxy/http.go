@@ -74,7 +74,7 @@ func (b *httpBackend) attach(g *gate.Gate, guard guard) {
 func (b *httpBackend) handler(guard guard) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		var got answer
-		err := guard(r.Context(), func(ctx context.Context) (err error) {
+		err := guard(r.Context(), ration.RouteOf([]byte(r.Method), []byte(r.URL.EscapedPath())), func(ctx context.Context) (err error) {
 			if got, err = b.exchange(r.Clone(ctx)); err == nil && got.outcome != ration.Served {
 				return unserved{errUnserved, got.outcome}
 			}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/lanternfeed/ebb/ebbhttp"
 	"github.com/lanternfeed/ebb/internal/base/slowtest"
+	"github.com/lanternfeed/ebb/internal/host/ration"
 	"github.com/lanternfeed/ebb/transport"
 )
 
@@ -40,7 +41,7 @@ func rawBackend(t *testing.T, serve func(*http.Request, net.Conn)) *httpBackend 
 func callExtra(b *httpBackend, method string, header http.Header) *httptest.ResponseRecorder {
 	w, r := httptest.NewRecorder(), httptest.NewRequest(method, "/predict", nil)
 	r.Header = header
-	b.handler(func(ctx context.Context, call func(context.Context) error) error { return call(ctx) })(w, r)
+	b.handler(func(ctx context.Context, _ ration.Route, call func(context.Context) error) error { return call(ctx) })(w, r)
 	return w
 }
 

@@ -245,7 +245,7 @@ func TestAReplicasHungCallKeepsItsSlotAndHoldsUpAStopAcrossARestart(t *testing.T
 	p, h := hangingProxy(t, 0, replica)
 	defer close(h.answer)
 	var strays extra.Strays
-	err := p.guard(extra.With(t.Context(), extra.Mark{Strays: &strays}), func(ctx context.Context) error { return h.warm(ctx, Warmup{}) })
+	err := p.guard(extra.With(t.Context(), extra.Mark{Strays: &strays}), 0, func(ctx context.Context) error { return h.warm(ctx, Warmup{}) })
 	if !errors.Is(err, errHung) || len(strays.Plans()) != 1 || p.room() != 3 {
 		t.Errorf("%v, with %d counted and room for %d", err, len(strays.Plans()), p.room())
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"sync/atomic"
 	"time"
 
@@ -43,9 +44,14 @@ func outcomeOf(err error) ration.Outcome {
 	return refused.outcome
 }
 
+// postTo is the route of a gRPC method, or of a warm-up.
+func postTo(target string) ration.Route {
+	return ration.RouteOf([]byte(http.MethodPost), []byte(target))
+}
+
 // guard runs a call of extra work, and tells the watcher if it fails.
-func (p *Proxy) guard(ctx context.Context, call func(ctx context.Context) error) error {
-	err := p.occupy(ctx, false, call)
+func (p *Proxy) guard(ctx context.Context, route ration.Route, call func(ctx context.Context) error) error {
+	err := p.occupy(ctx, route, false, call)
 	if errors.Is(err, errHung) {
 		p.watcher.condemn(err)
 	} else if err != nil && !errors.Is(err, errNoSlot) {
@@ -55,13 +61,18 @@ func (p *Proxy) guard(ctx context.Context, call func(ctx context.Context) error)
 }
 
 // occupy counts a call that baseline could do without, and gives it a context that outlives the caller's.
-func (p *Proxy) occupy(ctx context.Context, warmup bool, call func(ctx context.Context) error) error {
-	ticket, ok := p.headroom.Extra(time.Now())
-	for ; !ok; ticket, ok = p.headroom.Extra(time.Now()) {
+func (p *Proxy) occupy(ctx context.Context, route ration.Route, warmup bool, call func(ctx context.Context) error) error {
+	take := p.headroom.Extra
+	if warmup {
+		take = p.headroom.Warmup
+	}
+	ticket, ok := take(time.Now(), route)
+	for ; !ok; ticket, ok = take(time.Now(), route) {
 		if !wait.Sleep(ctx, roomPoll) {
 			return errNoSlot
 		}
 	}
+	p.watcher.doubt.Store(true)
 	p.extra.Add(1)
 	defer p.extra.Add(-1)
 	ctx, hangUp := context.WithCancel(context.WithoutCancel(ctx))

@@ -46,7 +46,7 @@ func TestAHungCallKeepsItsSlotWhileBaselineSharesTheBackend(t *testing.T) {
 	p, h := hangingProxy(t, 2)
 	for i, call := range []func() error{
 		func() error {
-			return p.guard(t.Context(), func(ctx context.Context) error { return h.warm(ctx, Warmup{}) })
+			return p.guard(t.Context(), 0, func(ctx context.Context) error { return h.warm(ctx, Warmup{}) })
 		},
 		func() error { return p.warmUp(t.Context()) },
 	} {
@@ -72,7 +72,7 @@ func TestAHungCallCountsAgainstAStopUntilItEnds(t *testing.T) {
 	p, h := hangingProxy(t, 2)
 	var strays extra.Strays
 	job := extra.With(t.Context(), extra.Mark{Strays: &strays})
-	if err := p.guard(job, func(ctx context.Context) error { return h.warm(ctx, Warmup{}) }); !errors.Is(err, errHung) || len(strays.Plans()) != 1 {
+	if err := p.guard(job, 0, func(ctx context.Context) error { return h.warm(ctx, Warmup{}) }); !errors.Is(err, errHung) || len(strays.Plans()) != 1 {
 		t.Errorf("%v, with %d counted", err, len(strays.Plans()))
 	}
 	close(h.answer)

@@ -16,6 +16,8 @@ const (
 	probeGap = 10 * time.Millisecond
 	// leastPatience is the shortest time limit of a probe.
 	leastPatience = 2 * time.Second
+	// checkWait is how long a caller waits for its probe, which may be in baseline's queue. The kubelet allows a second.
+	checkWait = 500 * time.Millisecond
 )
 
 // errUnprobed is a probe that says nothing of the backend's health.
@@ -27,7 +29,7 @@ type finding struct {
 	// err is why the backend must get no extra work. It may be alive, and so fit for baseline, all the same.
 	err             error
 	timedOut, alive bool
-	// The next turn is after rest, or after leastRest if a call fails.
+	// The next turn is after rest, after leastRest if a call fails, or when a caller asks.
 	rest, leastRest time.Duration
 }
 
@@ -39,23 +41,29 @@ type prober struct {
 	took         time.Duration // the last probe
 }
 
+// probe checks the backend for a caller of Check, who would have done so without Ebb. Where there is baseline, any other
+// probe is a part of extra work: it is made only for that, and keeps to the same headroom.
 func (p *prober) probe(ctx context.Context) finding {
 	skipped := finding{skipped: true, rest: probeEvery, leastRest: probeGap}
-	// A check that has outlasted its limit gets twice as long, so one that is merely slow passes in the end.
-	patience := max(min(2*max(p.took, p.slowest.get(), p.slowestOfBaseline()), p.cfg.Timeout), leastPatience)
-	ticket, hasRoom := p.headroom.Probe(time.Now())
-	defer time.AfterFunc(slotLag, func() { ticket.End(time.Now(), ration.Unknown) })
-	well := p.passed && !p.sick
-	// With no headroom, a probe could get baseline refused. Its answers then show well enough that the backend lives.
-	if !hasRoom && well && (time.Since(p.headroom.LastServed()) < patience || 2*p.baseline.calls.Open() > p.cfg.Gate.Slots && p.isAnswering(patience)) {
+	var ticket ration.Ticket
+	switch room := false; {
+	case p.watcher.isAsked():
+		ticket = p.headroom.Check(time.Now())
+	case p.isShared() && p.extra.Load() == 0 && !p.watcher.isInDoubt():
 		return skipped
+	default:
+		if ticket, room = p.headroom.Probe(time.Now()); !room {
+			return skipped
+		}
 	}
-	full := !hasRoom && p.baseline.calls.Open() >= p.cfg.Gate.Slots
-	began := time.Now()
+	defer time.AfterFunc(slotLag, func() { ticket.End(time.Now(), ration.Unknown) })
+	p.watcher.doubt.Store(false)
+	well := p.passed && !p.sick
+	patience, crowded, began := p.patience(well), p.isFilledByExtraWork(), time.Now()
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	err := p.backend.probe(ctx)
-	if errors.Is(err, errUnprobed) || full && well && err != nil && outcomeOf(err) != ration.Unknown {
+	if errors.Is(err, errUnprobed) {
 		return skipped
 	}
 	before := p.took
@@ -68,22 +76,29 @@ func (p *prober) probe(ctx context.Context) finding {
 		found.rest = min(max(restFactor*cost, probeEvery), rarestProbe)
 		found.leastRest = min(max(restFactor/10*cost, probeGap), rarestProbe)
 	case p.took >= patience: // It may be waiting in baseline's queue.
-		found.timedOut, found.alive = true, well && p.isAnswering(patience)
+		found.timedOut, found.alive = true, well && p.baseline != nil && p.baseline.calls.AnsweredWithin(patience)
+	case crowded && outcomeOf(err) != ration.Unknown: // Extra work stops, so it cannot be why the next is refused.
+		found.alive = well
 	default:
 		p.sick = true
 	}
 	return found
 }
 
-func (p *Proxy) slowestOfBaseline() time.Duration {
-	if p.baseline == nil {
-		return 0
+// patience is a probe's time limit. A check that has outlasted it gets twice as long, so one that is merely slow passes in the end.
+func (p *prober) patience(well bool) time.Duration {
+	slowest := max(p.took, p.slowest.get())
+	if b := p.baseline; b != nil {
+		slowest = max(slowest, b.slowest.get())
+		if well && b.slowest.get() == 0 && b.calls.Working() > 0 { // It may wait behind baseline's first calls, of any length.
+			slowest = p.cfg.Timeout
+		}
 	}
-	return p.baseline.slowest.get()
+	return max(min(2*slowest, p.cfg.Timeout), leastPatience)
 }
 
-// isAnswering reports whether baseline has had an answer in the last span, or has its first calls in progress, which may take up to the timeout.
-func (p *Proxy) isAnswering(span time.Duration) bool {
-	b := p.baseline
-	return b != nil && (b.calls.AnsweredWithin(span) || b.slowest.get() == 0 && b.calls.Working() > 0)
+// isFilledByExtraWork reports whether extra work has a slot of a backend that has no other free.
+func (p *Proxy) isFilledByExtraWork() bool {
+	extra := int(p.extra.Load())
+	return p.baseline != nil && extra > 0 && extra+p.baseline.calls.Open() >= p.cfg.Gate.Slots
 }

@@ -64,7 +64,7 @@ type backend interface {
 
 // guard runs one call to the backend with a context that outlives the caller's. After errHung,
 // what the call writes must not be read.
-type guard func(ctx context.Context, call func(ctx context.Context) error) error
+type guard func(ctx context.Context, route ration.Route, call func(ctx context.Context) error) error
 
 // Proxy is a running sidecar.
 type Proxy struct {
@@ -194,6 +194,12 @@ func (p *Proxy) Ready() bool {
 		return p.watcher.serving()
 	}
 	return p.watcher.offering()
+}
+
+// Check is Ready after a probe, which callers that overlap share. If that is slow, it goes by the one before.
+func (p *Proxy) Check() bool {
+	p.watcher.ask()
+	return p.Ready()
 }
 
 // Reclaim gives notice that this replica is about to go.

@@ -99,7 +99,7 @@ func TestWarmUpKeepsToExtraWorksSlotsAndSwitch(t *testing.T) {
 	fit.Store(0)
 	sick.Store(true)
 	from := probes.Load()
-	eventually(t, "probes after the failed one", func() bool { return probes.Load() > from+3 })
+	eventually(t, "probes after the failed one", func() bool { s.Check(); return probes.Load() > from+3 })
 	if !s.Ready() {
 		t.Error("a warm-up that must wait keeps baseline away")
 	}

@@ -64,7 +64,7 @@ func withPatience(cfg *Config) { cfg.Baseline, cfg.Timeout = "127.0.0.1:0", time
 func (m *model) await(t *testing.T, count *atomic.Int64, more int64) {
 	t.Helper()
 	more += count.Load()
-	eventually(t, "the proxy's calls", func() bool { return count.Load() >= more })
+	eventually(t, "the proxy's calls", func() bool { m.Check(); return count.Load() >= more })
 }
 
 func TestABackendThatDropsCallsWhileItLoadsGetsExtraWork(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -116,14 +117,14 @@ func (r *refusing) fill() (served bool) {
 func (p *Proxy) takesExtraWork() bool {
 	ended, end := context.WithCancel(context.Background())
 	end()
-	return !errors.Is(p.occupy(ended, false, func(context.Context) error { return errDown }), errNoSlot)
+	return !errors.Is(p.occupy(ended, 0, false, func(context.Context) error { return errDown }), errNoSlot)
 }
 
 func TestExtraWorkTakesNoSlotThatBaselineHasNeeded(t *testing.T) {
 	t.Parallel()
 	for _, http2 := range []bool{false, true} {
 		r := startRefusing(t, 2, http2)
-		if r.headroom.Size(time.Now()) != 2 || !r.fill() {
+		if r.headroom.Size(time.Now(), 0) != 2 || !r.fill() {
 			t.Fatal("an unused backend takes no extra work, or no baseline")
 		}
 		go func() { _ = r.warmUp(t.Context()) }()
@@ -131,6 +132,43 @@ func TestExtraWorkTakesNoSlotThatBaselineHasNeeded(t *testing.T) {
 			if r.takesExtraWork() || !r.fill() || r.refused.Load() > 0 {
 				t.Fatalf("with HTTP/2 %t, extra work went in, a call failed or the backend refused %d", http2, r.refused.Load())
 			}
+		}
+	}
+}
+
+func TestBaselineShowsAQueueOnlyForItsOwnRoute(t *testing.T) {
+	t.Parallel()
+	for _, http2 := range []bool{false, true} {
+		var (
+			served, spoken http.Protocols
+			calls          sync.WaitGroup
+		)
+		served.SetHTTP1(true)
+		served.SetUnencryptedHTTP2(true)
+		spoken.SetHTTP1(!http2)
+		spoken.SetUnencryptedHTTP2(http2)
+		arrived, client := make(chan chan struct{}), &http.Client{Transport: &http.Transport{Protocols: &spoken}}
+		backend := httptest.NewUnstartedServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+			answer := make(chan struct{})
+			arrived <- answer
+			<-answer
+		}))
+		backend.Config.Protocols = &served
+		backend.Start()
+		t.Cleanup(backend.Close)
+		p, _ := hangingProxy(t, 2, func(cfg *Config) { cfg.Backend, cfg.Baseline, cfg.Timeout = backend.URL, "127.0.0.1:0", time.Hour })
+		r, answers := &refusing{Proxy: p, client: client}, []chan struct{}{}
+		for i := range 12 {
+			calls.Go(func() { r.post(fmt.Sprint("/rank?user=", i), nil) })
+			answers = append(answers, <-arrived)
+		}
+		for i, answer := range answers {
+			close(answer)
+			eventually(t, "its answer", func() bool { return p.baseline.calls.Open() == len(answers)-i-1 })
+		}
+		calls.Wait()
+		if own, other := p.headroom.Size(time.Now(), postTo("/rank")), p.headroom.Size(time.Now(), postTo("/predict")); own == 0 || other > 0 {
+			t.Errorf("with HTTP/2 %t, there is room for %d on its route and %d on another", http2, own, other)
 		}
 	}
 }
@@ -155,7 +193,7 @@ func TestABackendThatRefusesWhenItIsFullGetsNoMoreExtraWork(t *testing.T) {
 		r, began := startRefusing(t, 8, http2), time.Now()
 		r.crowd(0, func() bool { return false })
 		eventually(t, "the refusal to count", func() bool { return r.headroom.Shortage(began) == ration.Refuses })
-		if r.headroom.Size(began) > 0 {
+		if r.headroom.Size(began, 0) > 0 {
 			t.Errorf("with HTTP/2 %t, it has room", http2)
 		}
 	}
@@ -185,7 +223,7 @@ func TestAStreamThatHasPausedStillCountsTowardAFullBackend(t *testing.T) {
 		defer resp.Body.Close()
 	}
 	eventually(t, "the pause", func() bool { return s.baseline.calls.Working() == 0 })
-	if s.takesExtraWork() || s.headroom.Size(time.Now().Add(time.Hour)) > 0 {
+	if s.takesExtraWork() || s.headroom.Size(time.Now().Add(time.Hour), 0) > 0 {
 		t.Error("extra work goes in")
 	}
 	eventually(t, "a withdrawal", func() bool { return s.Gate().Stats().Reclaiming })
@@ -237,7 +275,7 @@ func TestARefusalThatEndsOnlyWithItsConnectionCounts(t *testing.T) {
 			_ = conn.Close()
 		}
 	}), time.Now()
-	s.headroom.Extra(began)
+	s.headroom.Extra(began, 0)
 	if err := s.get("/full"); err != nil {
 		t.Fatal(err)
 	}

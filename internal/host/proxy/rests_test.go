@@ -13,7 +13,7 @@ import (
 
 // callAsExtra makes a call in a slot of extra work.
 func (s shared) callAsExtra(t *testing.T, path string) {
-	if err := s.guard(t.Context(), func(ctx context.Context) error { return s.backend.warm(ctx, Warmup{Target: path}) }); err != nil {
+	if err := s.guard(t.Context(), 0, func(ctx context.Context) error { return s.backend.warm(ctx, Warmup{Target: path}) }); err != nil {
 		t.Error(err)
 	}
 }
@@ -88,5 +88,7 @@ func TestIdleStreamsKeepNoCallBehindExtraWorkInABackendWithRoom(t *testing.T) {
 	if err := <-answered; err != nil {
 		t.Error(err)
 	}
-	s.callAsExtra(t, "/") // The backend has shown that it takes a ninth.
+	if s.takesExtraWork() {
+		t.Error("a call behind streams of another route is taken for proof of a queue")
+	}
 }

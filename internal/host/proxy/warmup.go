@@ -65,7 +65,7 @@ func (p *Proxy) warmUp(ctx context.Context) error {
 				// One that waited long for headroom could begin after a stop.
 				ctx, cancel := context.WithTimeout(ctx, probeEvery)
 				defer cancel()
-				err := p.occupy(ctx, true, func(ctx context.Context) error {
+				err := p.occupy(ctx, postTo(p.cfg.Warmup.Target), true, func(ctx context.Context) error {
 					defer p.warming.Add(-1)
 					return p.backend.warm(ctx, p.cfg.Warmup)
 				})
@@ -94,9 +94,9 @@ func (p *Proxy) mayBeStopped() bool {
 	return stats.Stopped || stats.LeaseLeft == 0 && len(p.cfg.Gate.Relays) > 0
 }
 
-// ownSlots is the most calls that Ebb may have in the backend at present.
+// ownSlots is the most calls that Ebb may have in the backend during a warm-up.
 func (p *Proxy) ownSlots() int {
-	return min(p.cfg.Gate.Slots-p.cfg.Gate.KeepFree, p.headroom.Size(time.Now()))
+	return min(p.cfg.Gate.Slots-p.cfg.Gate.KeepFree, p.headroom.Size(time.Now(), postTo(p.cfg.Warmup.Target)))
 }
 
 // room is how many slots a warm-up may take now. Its calls are no more needed than extra work, so

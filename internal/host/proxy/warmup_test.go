@@ -117,7 +117,7 @@ func TestAHungReplicaIsUnreadyAgainAfterALongOutage(t *testing.T) {
 func TestAWarmUpThatNeverGotASlotHoldsUpNoStop(t *testing.T) {
 	p, _ := hangingProxy(t, 2, func(cfg *Config) { cfg.Baseline = "127.0.0.1:0" })
 	for range p.cfg.Gate.Slots {
-		p.headroom.Extra(time.Now())
+		p.headroom.Extra(time.Now(), 0)
 	}
 	brief, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
 	defer cancel()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/wait"
@@ -31,7 +32,10 @@ type watcher struct {
 	probe func(context.Context) finding
 	warm  func(context.Context) error
 	log   *slog.Logger
-	wake  wait.Signal
+	// wake is raised by a failed call, and asks by a caller that wants a probe.
+	wake, asks wait.Signal
+	// doubt is whether Ebb has made a call, or one has failed, since the last probe began.
+	doubt atomic.Bool
 
 	mu        sync.Mutex // held while turning the valve, so that turns keep their order
 	alive     bool       // as the last probe found
@@ -51,25 +55,67 @@ type watcher struct {
 	unanswered bool
 	// spoil is set during a warm-up, and keeps it from counting.
 	spoil context.CancelFunc
+	// answer is set while callers want a probe, and is closed when one has ended.
+	answer chan struct{}
 }
 
 func newWatcher(v valve, probe func(context.Context) finding, warm func(context.Context) error, log *slog.Logger) *watcher {
-	return &watcher{valve: v, probe: probe, warm: warm, log: log, wake: wait.NewSignal()}
+	return &watcher{valve: v, probe: probe, warm: warm, log: log, wake: wait.NewSignal(), asks: wait.NewSignal()}
 }
 
 func (w *watcher) run(ctx context.Context) {
-	for {
-		found := w.examine(ctx)
-		if !wait.Sleep(ctx, found.leastRest) {
-			return
-		}
+	for ctx.Err() == nil {
+		w.rest(ctx, w.examine(ctx))
+	}
+}
+
+func (w *watcher) rest(ctx context.Context, found finding) {
+	least, most := time.After(found.leastRest), time.After(found.rest)
+	wait.Sleep(ctx, probeGap)
+	for wake := wait.Signal(nil); ctx.Err() == nil && !w.isAsked(); {
 		select {
 		case <-ctx.Done():
+		case <-w.asks:
+		case <-least:
+			wake = w.wake
+		case <-wake:
 			return
-		case <-w.wake:
-		case <-time.After(found.rest - found.leastRest):
+		case <-most:
+			return
 		}
 	}
+}
+
+// ask has the backend probed, unless that is under way or could not make it ready, and waits up to checkWait for the finding.
+func (w *watcher) ask() {
+	w.mu.Lock()
+	if w.reclaimed {
+		w.mu.Unlock()
+		return
+	}
+	if w.answer == nil {
+		w.answer = make(chan struct{})
+	}
+	answer := w.answer
+	w.mu.Unlock()
+	w.asks.Raise()
+	select {
+	case <-answer:
+	case <-time.After(checkWait):
+	}
+}
+
+func (w *watcher) isAsked() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.answer != nil
+}
+
+// isInDoubt reports whether extra work needs a probe, to begin or to go on.
+func (w *watcher) isInDoubt() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.doubt.Load() || !w.healthy && w.spoil == nil
 }
 
 func (w *watcher) examine(ctx context.Context) finding {
@@ -78,6 +124,10 @@ func (w *watcher) examine(ctx context.Context) finding {
 		return found
 	}
 	w.change(0, func() {
+		if w.answer != nil {
+			close(w.answer)
+			w.answer = nil
+		}
 		switch w.alive = found.alive; {
 		case found.err != nil:
 			w.warmed, w.unanswered = w.warmed && found.timedOut, w.unanswered && found.timedOut
@@ -125,7 +175,10 @@ func (w *watcher) hungLast() bool {
 }
 
 // suspect asks for a probe now.
-func (w *watcher) suspect() { w.wake.Raise() }
+func (w *watcher) suspect() {
+	w.doubt.Store(true)
+	w.wake.Raise()
+}
 
 // condemn withdraws the backend until it has passed a probe and warmed up again.
 func (w *watcher) condemn(cause error) { w.change(0, func() { w.condemnLocked(cause) }) }

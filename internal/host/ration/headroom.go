@@ -30,7 +30,7 @@ const (
 //
 // Such a call cannot be taken back, and baseline is never held. So a baseline call whose slot it has is
 // queued by the backend, or refused. Ebb therefore uses only the slots that baseline has not needed lately,
-// until the backend has shown that it queues, and none once it has shown that it refuses.
+// until the route that it calls has shown a queue, and none once it has shown that it refuses.
 //
 // It is safe for concurrent use. A nil Headroom has no bounds.
 type Headroom struct {
@@ -39,19 +39,22 @@ type Headroom struct {
 
 	mu sync.Mutex
 	// What the backend has now. A silent stream counts, since a server that refuses may count it.
-	baseline, own, probes, connections int
-	// peaks are the most that baseline has had open in this span and in the one before.
+	baseline, checks, own, probes, connections int
+	// peaks are the most that baseline and its checks have had open in this span and in the one before.
 	peaks               [2]int
 	spanEnds, watchEnds time.Time
 	byCalls, byConns    ladder
 	bar                 time.Duration
 	barEnds             time.Time
-	served              time.Time // when a call last was
+	tickets             uint64
+	burst               burst
+	queues              queues
+	route               Route // of the last call of extra work
 }
 
 // NewHeadroom is for a backend that runs so many calls at once, and may be stated to queue the rest.
-func NewHeadroom(slots int, queues bool) *Headroom {
-	return &Headroom{slots: slots, stated: queues, byCalls: make(ladder, slots), byConns: make(ladder, mostConnections)}
+func NewHeadroom(slots int, stated bool) *Headroom {
+	return &Headroom{slots: slots, stated: stated, queues: queues{}, byCalls: make(ladder, slots), byConns: make(ladder, mostConnections)}
 }
 
 // Shortage is why a backend gets no extra work.
@@ -72,41 +75,38 @@ func (h *Headroom) Shortage(now time.Time) Shortage {
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	route := h.route
+	if route == 0 { // Only an offer brings the call that tells.
+		route = h.queues.anyShown()
+	}
 	switch {
 	case now.Before(h.barEnds):
 		return Refuses
-	case h.sizeLocked(now) <= 0:
+	case h.sizeLocked(now, route) <= 0:
 		return AllNeeded
-	case !h.queuesLocked() && now.Before(h.watchEnds):
+	case !h.queuesLocked(route) && now.Before(h.watchEnds):
 		return Watching
 	}
 	return NoShortage
 }
 
-// Size is how many calls Ebb may have in the backend.
-func (h *Headroom) Size(now time.Time) int {
+// Size is how many calls Ebb may have in the backend, for one of a route to go in.
+func (h *Headroom) Size(now time.Time, route Route) int {
 	if h == nil {
 		return math.MaxInt
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.sizeLocked(now)
+	return h.sizeLocked(now, route)
 }
 
-// LastServed is when the backend last served a call.
-func (h *Headroom) LastServed() time.Time {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	return h.served
-}
+func (h *Headroom) queuesLocked(route Route) bool { return h.stated || h.queues.shown(route) }
 
-func (h *Headroom) queuesLocked() bool { return h.stated || h.byCalls[h.slots-1] < 0 }
-
-func (h *Headroom) sizeLocked(now time.Time) int {
+func (h *Headroom) sizeLocked(now time.Time, route Route) int {
 	switch {
 	case now.Before(h.barEnds):
 		return 0
-	case h.queuesLocked():
+	case h.queuesLocked(route):
 		return math.MaxInt
 	}
 	h.rollLocked(now)
@@ -119,17 +119,20 @@ func (h *Headroom) rollLocked(now time.Time) {
 		return
 	}
 	if now.Sub(h.spanEnds) >= peakSpan {
-		h.peaks[0] = h.baseline
+		h.peaks[0] = h.baseline + h.checks
 	}
-	h.peaks, h.spanEnds = [2]int{h.baseline, h.peaks[0]}, now.Add(peakSpan)
+	h.peaks, h.spanEnds = [2]int{h.baseline + h.checks, h.peaks[0]}, now.Add(peakSpan)
 }
 
 // Ticket is one call in the backend. It must End once. The zero value counts nothing.
 type Ticket struct {
 	h     *Headroom
 	count *int
+	// number is how many tickets there had been, with this one.
+	number uint64
 	// What the backend had besides, as the call went in. Probes are left out, since few servers count them.
 	calls, connections int
+	place              place
 }
 
 // Baseline counts a call that is on its way to the backend.
@@ -140,37 +143,75 @@ func (h *Headroom) Baseline(now time.Time) Ticket {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.rollLocked(now)
-	t := Ticket{h, &h.baseline, h.baseline + h.own, h.connections - 1 + h.own}
+	h.tickets++
+	t := Ticket{h: h, count: &h.baseline, number: h.tickets, calls: h.baseline + h.own, connections: h.connections - 1 + h.own}
 	if h.baseline++; h.baseline > 1 && h.watchEnds.IsZero() {
 		h.watchEnds = now.Add(Watch)
 	}
-	h.peaks[0] = max(h.peaks[0], h.baseline)
+	h.peaks[0] = max(h.peaks[0], h.baseline+h.checks)
 	return t
 }
 
-// Extra counts a call of extra work or of a warm-up, if there is room for it.
-func (h *Headroom) Extra(now time.Time) (_ Ticket, ok bool) {
+// On returns baseline's ticket with its route, which is read after the call has begun.
+func (t Ticket) On(route Route) Ticket {
+	if t.h != nil && t.place.route == 0 {
+		t.h.mu.Lock()
+		defer t.h.mu.Unlock()
+		t.place = t.h.queues.join(route)
+	}
+	return t
+}
+
+// Check counts a probe that is made for a load balancer. Like baseline, it goes in at once, and extra work must leave it room.
+func (h *Headroom) Check(now time.Time) Ticket {
+	if h == nil {
+		return Ticket{}
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.rollLocked(now)
+	h.checks++
+	h.peaks[0] = max(h.peaks[0], h.baseline+h.checks)
+	return Ticket{h: h, count: &h.checks}
+}
+
+// Extra counts a call of extra work, if there is room for it.
+func (h *Headroom) Extra(now time.Time, route Route) (_ Ticket, ok bool) {
 	if h == nil {
 		return Ticket{}, true
 	}
-	return h.take(now, &h.own)
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.route = route
+	return h.takeLocked(now, route, &h.own)
 }
 
-// Probe is Extra for a health probe.
+// Warmup is Extra for a warm-up, whose route need not be that of extra work.
+func (h *Headroom) Warmup(now time.Time, route Route) (_ Ticket, ok bool) {
+	if h == nil {
+		return Ticket{}, true
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.takeLocked(now, route, &h.own)
+}
+
+// Probe is Extra for a health probe of Ebb's own, which has the room that extra work has.
 func (h *Headroom) Probe(now time.Time) (_ Ticket, ok bool) {
 	if h == nil {
 		return Ticket{}, true
 	}
-	return h.take(now, &h.probes)
-}
-
-func (h *Headroom) take(now time.Time, count *int) (_ Ticket, ok bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.own+h.probes >= h.sizeLocked(now) {
+	return h.takeLocked(now, h.route, &h.probes)
+}
+
+func (h *Headroom) takeLocked(now time.Time, route Route, count *int) (_ Ticket, ok bool) {
+	if h.own+h.probes >= h.sizeLocked(now, route) {
 		return Ticket{}, false
 	}
-	t := Ticket{h, count, h.baseline + h.own, h.connections + h.own}
+	h.tickets++
+	t := Ticket{h: h, count: count, number: h.tickets, calls: h.baseline + h.own, connections: h.connections + h.own}
 	*count++
 	return t, true
 }
@@ -198,51 +239,14 @@ func (t Ticket) End(now time.Time, outcome Outcome) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.rollLocked(now)
-	*t.count--
-	var lead int8
+	if *t.count--; t.place.route != 0 {
+		h.queues.leave(t.place, h.slots, outcome)
+	}
 	switch {
 	case outcome == Served:
-		h.served = now
 		h.byCalls.served(t.calls)
 		h.byConns.served(t.connections)
-	case outcome != Unknown && t.count == &h.baseline: // A plan whose calls are all refused must not stop the others.
-		lead = h.byCalls.refused(t.calls)
+	case outcome == TurnedAway, outcome == Refused && t.count == &h.baseline: // A plan whose calls are all refused must not stop the others.
+		h.refusedLocked(now, t, outcome)
 	}
-	if outcome == TurnedAway && t.connections >= h.slots {
-		lead = max(lead, h.byConns.refused(t.connections))
-	}
-	switch {
-	case lead <= 0:
-		return
-	case now.Before(h.barEnds): // The rest of one burst.
-	case lead == 1:
-		h.bar = firstBar
-	default:
-		h.bar = min(max(h.bar*barGrowth, firstBar), longestBar)
-	}
-	h.barEnds = now.Add(h.bar)
-}
-
-// ladder tells a server that is full from an application that refuses some calls. The first refuses most of the calls that
-// come behind a certain number of others. So rung i has refusals less answers, of the calls that came behind more than i.
-type ladder []int8
-
-// farthest bounds a rung, so that a server which changes is believed after so many calls.
-const farthest = 16
-
-func (l ladder) below(others int) ladder { return l[:min(max(others, 0), len(l))] }
-
-func (l ladder) served(behind int) {
-	for i, rung := range l.below(behind) {
-		l[i] = max(rung-1, -farthest)
-	}
-}
-
-// refused returns the greatest lead that refusals have on one of the call's rungs.
-func (l ladder) refused(behind int) (lead int8) {
-	for i, rung := range l.below(behind) {
-		l[i] = min(rung+1, farthest)
-		lead = max(lead, l[i])
-	}
-	return lead
 }

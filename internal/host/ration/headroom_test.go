@@ -2,6 +2,7 @@ package ration
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 )
@@ -12,6 +13,8 @@ type shared struct {
 	now time.Time
 }
 
+var rank, metrics = RouteOf([]byte("POST"), []byte("/rank")), RouteOf([]byte("GET"), []byte("/metrics"))
+
 func newShared(slots int) *shared { return &shared{NewHeadroom(slots, false), time.Unix(1e9, 0)} }
 
 func (s *shared) wait(d time.Duration) { s.now = s.now.Add(d) }
@@ -20,17 +23,25 @@ func (s *shared) wait(d time.Duration) { s.now = s.now.Add(d) }
 func (s *shared) burst(calls, limit int) {
 	var tickets []Ticket
 	for range calls {
-		tickets = append(tickets, s.Baseline(s.now))
+		tickets = append(tickets, s.Baseline(s.now).On(rank))
 	}
 	for i, ticket := range tickets {
 		ticket.End(s.now, map[bool]Outcome{true: Served, false: Refused}[i < limit])
 	}
 }
 
+// begin starts so many baseline calls.
+func (s *shared) begin(calls int, route Route) (tickets []Ticket) {
+	for range calls {
+		tickets = append(tickets, s.Baseline(s.now).On(route))
+	}
+	return tickets
+}
+
 // fill starts as many calls of extra work as there is room for, up to most.
 func (s *shared) fill(most int) (tickets []Ticket) {
 	for len(tickets) < most {
-		ticket, ok := s.Extra(s.now)
+		ticket, ok := s.Extra(s.now, rank)
 		if !ok {
 			break
 		}
@@ -74,13 +85,81 @@ func TestExtraWorkHasOnlyTheSlotsThatBaselineHasNotNeededLately(t *testing.T) {
 
 func TestABackendThatQueuesHasNoSuchBound(t *testing.T) {
 	s := newShared(8)
-	s.burst(9, 9)
+	s.burst(8+proof, 8+proof)
 	s.expect(t, "once it has shown that", NoShortage, 100)
 	s = &shared{Headroom: NewHeadroom(8, true), now: s.now}
 	s.burst(8, 8)
 	s.expect(t, "if that is stated", NoShortage, 100)
 	s.burst(9, 8)
 	s.expect(t, "if that is untrue", Refuses, 0)
+}
+
+func TestCallsThatNeedNoSlotAreNoProofThatABackendQueues(t *testing.T) {
+	for name, plot := range map[string]func(*shared){
+		"slow scrapes behind baseline": func(s *shared) { s.end(append(s.begin(4, rank), s.begin(20, metrics)...), Served) },
+		"baseline behind streams":      func(s *shared) { s.end(append(s.begin(20, metrics), s.begin(4, rank)...), Served) },
+		"answers from a cache": func(s *shared) {
+			working := s.begin(4, rank)
+			s.end(s.begin(1, rank), Served)
+			s.end(working, Served)
+		},
+	} {
+		s := newShared(4)
+		for range 100 {
+			plot(s)
+		}
+		s.expect(t, "after "+name, AllNeeded, 0)
+	}
+}
+
+func TestABackendIsOfferedForARouteThatQueuesThoughItsWarmUpHasAnother(t *testing.T) {
+	s := newShared(4)
+	s.burst(4+proof, 4+proof)
+	if _, ok := s.Warmup(s.now, metrics); ok || s.Shortage(s.now) != NoShortage {
+		t.Errorf("the warm-up went in: %t, and the shortage is %d", ok, s.Shortage(s.now))
+	}
+}
+
+func TestARefusalOutweighsAQueueThatWasShown(t *testing.T) {
+	s := newShared(4)
+	s.burst(40, 40)
+	for range farthest + 1 {
+		own, working := s.fill(1), s.begin(3, rank)
+		s.end(s.begin(1, rank), Refused)
+		s.end(append(own, working...), Served)
+	}
+	s.wait(firstBar)
+	s.expect(t, "after the bar", AllNeeded, 0)
+}
+
+func TestExtraWorkLeavesRoomForALoadBalancersCheck(t *testing.T) {
+	s := newShared(4)
+	s.end(append(s.begin(1, rank), s.Check(s.now)), Unknown)
+	s.expect(t, "afterwards", NoShortage, 2)
+}
+
+func TestBatchesOfOversizedCallsNeverCostMoreThanTheFirstBar(t *testing.T) {
+	for _, stated := range []bool{false, true} {
+		for beside := range 5 {
+			s, random := &shared{NewHeadroom(16, stated), time.Unix(1e9, 0)}, rand.New(rand.NewPCG(1, 2))
+			for batch := range 10 {
+				if !stated { // Otherwise a limit of just so many calls would look the same.
+					for range farthest {
+						s.end(s.fill(beside+1), Served)
+					}
+				}
+				own, tickets := s.fill(beside), s.begin(8, rank)
+				if slices.Reverse(tickets); batch%2 == 1 {
+					random.Shuffle(len(tickets), func(i, j int) { tickets[i], tickets[j] = tickets[j], tickets[i] })
+				}
+				s.end(tickets, Refused)
+				s.end(own, Served)
+				if s.wait(firstBar); s.Shortage(s.now) != NoShortage {
+					t.Fatalf("batch %d beside %d calls, with a queue stated %t, bars it for %v", batch, beside, stated, s.bar)
+				}
+			}
+		}
+	}
 }
 
 func TestAProbeIsNoProofThatABackendQueues(t *testing.T) {
@@ -95,7 +174,7 @@ func TestABackendThatGoesOnRefusingIsTriedEverMoreRarely(t *testing.T) {
 	for _, limit := range []int{3, 8} {
 		s, failed := newShared(8), 0
 		for range 24 * 3600 / 5 { // Baseline has forgotten its peak each time, which is the worst case.
-			if s.wait(5 * time.Second); s.Shortage(s.now) == NoShortage && s.Size(s.now) == 8 {
+			if s.wait(5 * time.Second); s.Shortage(s.now) == NoShortage && s.Size(s.now, rank) == 8 {
 				own := s.fill(1)
 				s.burst(limit, limit-1)
 				s.end(own, Served)
