@@ -212,7 +212,9 @@ func (h *Headroom) takeLocked(now time.Time, route Route, count *int) (_ Ticket,
 	}
 	h.tickets++
 	t := Ticket{h: h, count: count, number: h.tickets, calls: h.baseline + h.own, connections: h.connections + h.own}
-	*count++
+	if *count++; count == &h.own && route != 0 {
+		t.place = h.queues.join(route)
+	}
 	return t, true
 }
 

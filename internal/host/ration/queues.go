@@ -23,7 +23,7 @@ func RouteOf(method, target []byte) Route {
 	return Route(maphash.Bytes(routeSeed, path) + 2*maphash.Bytes(routeSeed, method) | 1)
 }
 
-// queue is what baseline's calls have shown of one route.
+// queue is what the calls of one route have shown, Ebb's own included.
 //
 // Servers exempt some routes from their limit, so a call that is served behind the calls of others proves nothing. Each route is
 // judged by its own calls, and speaks only for itself. If it is an exempt one, extra work on it takes no slot from baseline.
