@@ -12,6 +12,7 @@ This replaces [the holds](servers-that-refuse-when-full.md) of 0.4 and 0.5. Test
 | A backend that answered every call within 4 s was unready for 34 s | A probe had 2 s, and waited in the same queue. |
 
 **The rule.** A baseline call goes to the backend as it comes. The conduit lost its hold, its reordering of frames and its own GOAWAY. What is left to decide is when Ebb's own calls may go in.
+The next three sections are the first design. [A tester then broke it](#what-a-tester-broke), which changed the probes and the proof of a queue.
 
 ## Which backends get extra work
 
@@ -69,3 +70,57 @@ Two earlier runs of the first case had compilers on their cores. One could not t
 The cost of never probing then is that such a backend's own "not ready" goes unseen while it serves calls.
 
 **Not done.** `bench/cases/shared-backend` measures the first table on real processes. The machine had 38% of its time stolen, and neither version did enough extra work to compare.
+
+## What a tester broke
+
+A tester who had not written the code found six faults, and one in the gate. Each was reproduced once on real processes, and run once after the fix, on a VM with a load of 90 to 220.
+
+| Case | Before | After | Test |
+|---|---|---|---|
+| The backend is killed after a burst, and loads for 40 s | Ready for all of 70 s; 1,445 calls got 500 | Unready at once | `TestAFailingCheckIsSeenAtOnceHoweverBusyTheBackendIsOrWas` |
+| It fails its check while baseline needs every slot | Ready for all of 130 s | Unready at once | The same, and `TestAProxysReadinessIsItsBackendsCheck` |
+| Its check takes a worker, and it refuses when full; no plan | 2 of 88 calls refused | 0 of 84 | `TestABackendWithBaselineAndNoExtraWorkIsProbedOnlyForCallers` |
+| It freezes before its first answer | Ready for 59 s | 30 s | `TestABackendThatFreezesBeforeItsFirstAnswerIsUnfitWithinTheTimeout` |
+| It exempts `/metrics` from its limit | 8 of 1,172 calls refused | 0 of 1,171 | `TestCallsThatNeedNoSlotAreNoProofThatABackendQueues` |
+| Three batches of oversized calls, with `--queues` | Pauses of 15, 81 and 1 s | 12, 4 and 11 s | `TestBatchesOfOversizedCallsNeverCostMoreThanTheFirstBar` |
+| An unconfigured gate is called by the tunnel's name | Its opaque handler ran | Refused | `TestTheTunnelsNameIsNoWayToAnUnguardedOpaqueHandler` |
+
+### A probe has an owner
+
+One clock served two ends. Baseline's readiness wants probes often, and baseline's slots want none, so each special case that helped one hurt the other. Now a probe is either a caller's or extra work's:
+
+- `/readyz` makes a probe, as its caller would have without Ebb. That counts toward baseline's peak. The caller waits 500 ms at most, since a check in a busy queue would otherwise pass the kubelet's second.
+- Any other probe of a shared backend needs a reason in extra work, and its headroom, with no exception.
+
+No probe of our own at all was the other option. Then a draining backend that nobody polls would go on getting extra work, and one that had failed would never get it again.
+
+A bad answer now always counts, with one exception: a refusal while extra work has a slot of a full backend stops only that work, and the next probe decides.
+
+**What got worse.** A backend that baseline alone fills, and which answers its check with 503 for that reason, is unready, as it is without Ebb. It cannot be told from one that drains, so the test that kept it ready is gone.
+A dear check costs what its callers ask for. Polled twice a second, one that runs the model took the slowest call of an overload from under 4 s to 7 s.
+A backend that is frozen before its first answer still takes `--timeout` to tell from one whose first calls are slow. 0.5 took 2 s, and misjudged the slow one.
+
+### A queue is shown by a route, for that route
+
+An exempt route can give any count and any timing, so more samples would only have put the fault off. But if the route that extra work calls takes more than `--slots` calls at once, then it queues or is itself exempt, and extra work on it gets nothing refused either way.
+A cache or a 400 can skip the limit within a route. So a call counts only if another ended before it, one that did not takes two off, and the proof is four.
+
+This is the extra work that a backend which queues loses, against `--queues` (**simulated**, `go run -C bench ./headroom`). Refused calls, where it does not queue, are the same in all four columns.
+
+| Baseline | Any one call (before) | By route, baseline's calls only | By route, extra calls too (**chosen**) | No proof but `--queues` |
+|---|---|---|---|---|
+| At random, 0.5 workers busy | 13% | 15% | 15% | 15% |
+| 1 | 16% | 55% | 44% | 55% |
+| 2 | 1% | 5% | 4% | 100% |
+| 3 | 0% | 0% | 0% | 100% |
+| 8 callers, which always fit | 40% | 100% | 100% | 100% |
+
+The last column is the simplest and the safest, and was the first plan. It leaves a busy server with the flags of 0.5 no extra work at all.
+
+**Not closed.** A server that exempts slow calls within a route, as by a tenant's header, can still give a false proof until it refuses. Extra work with a path of its own, or paths with ids, never get a proof, and need `--queues`.
+
+### A refused call fills nothing
+
+Each call of a batch was counted as behind the others, which had no slots either. Now refusals that overlap all count as behind what the first was. That one may end last, so the counts and the bar are put back as the batch ends.
+With `--queues`, a refusal behind fewer than `--slots` calls never lengthens the bar. To ignore it altogether would have let a wrong flag get baseline refused without a pause.
+Without the flag, refusals that always come behind more calls than were ever served still lengthen it, since a real limit looks just the same.

@@ -41,20 +41,23 @@ type prober struct {
 	took         time.Duration // the last probe
 }
 
-// probe checks the backend for a caller of Check, who would have done so without Ebb. Where there is baseline, any other
-// probe is a part of extra work: it is made only for that, and keeps to the same headroom.
+// probeTicket lets in a probe for a caller of Check, who would have made it without Ebb. Where there is baseline,
+// any other is a part of extra work: it is made only for that, and keeps to the same headroom.
+func (p *Proxy) probeTicket() (_ ration.Ticket, ok bool) {
+	switch {
+	case p.watcher.isAsked():
+		return p.headroom.Check(time.Now()), true
+	case p.isShared() && p.extra.Load() == 0 && !p.watcher.isInDoubt():
+		return ration.Ticket{}, false
+	}
+	return p.headroom.Probe(time.Now())
+}
+
 func (p *prober) probe(ctx context.Context) finding {
 	skipped := finding{skipped: true, rest: probeEvery, leastRest: probeGap}
-	var ticket ration.Ticket
-	switch room := false; {
-	case p.watcher.isAsked():
-		ticket = p.headroom.Check(time.Now())
-	case p.isShared() && p.extra.Load() == 0 && !p.watcher.isInDoubt():
+	ticket, ok := p.probeTicket()
+	if !ok {
 		return skipped
-	default:
-		if ticket, room = p.headroom.Probe(time.Now()); !room {
-			return skipped
-		}
 	}
 	defer time.AfterFunc(slotLag, func() { ticket.End(time.Now(), ration.Unknown) })
 	p.watcher.doubt.Store(false)
