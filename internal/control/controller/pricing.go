@@ -41,13 +41,15 @@ func (c *Controller) price(ctx context.Context, t *term) {
 	for ctx.Err() == nil {
 		t.Plan(mono.Now())
 		c.decide(func(mono.Time, *term) {}) // It announces any cut.
-		for int(p.working.Load()) < max(runtime.GOMAXPROCS(0)-1, 1) {
+		for p.working.Load() < places() {
 			turn := t.NextTurn()
 			if turn == nil {
 				break
 			}
-			p.working.Add(1)
-			go p.work(ctx, turn)
+			p.start(ctx, turn)
+		}
+		for _, turn := range t.OverdueTurns() {
+			p.start(ctx, turn)
 		}
 		select {
 		case <-tick.C:
@@ -57,7 +59,14 @@ func (c *Controller) price(ctx context.Context, t *term) {
 	}
 }
 
-// work takes turns until none is due, or one goes into overtime.
+func places() int32 { return int32(max(runtime.GOMAXPROCS(0)-1, 1)) }
+
+func (p *pricer) start(ctx context.Context, turn *services.Turn) {
+	p.working.Add(1)
+	go p.work(ctx, turn)
+}
+
+// work takes turns until none is due, one goes into overtime, or overdue ones have taken its place.
 func (p *pricer) work(ctx context.Context, turn *services.Turn) {
 	for ; turn != nil; turn = p.NextTurn() {
 		began, late := mono.Now(), time.AfterFunc(overtime, func() { p.working.Add(-1) })
@@ -70,7 +79,7 @@ func (p *pricer) work(ctx context.Context, turn *services.Turn) {
 		if !late.Stop() {
 			return
 		}
-		if runtime.Gosched(); ctx.Err() != nil {
+		if runtime.Gosched(); ctx.Err() != nil || p.working.Load() > places() {
 			break
 		}
 	}

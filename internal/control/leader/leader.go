@@ -14,6 +14,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/control/lease"
 	"github.com/lanternfeed/ebb/internal/control/services"
+	"github.com/lanternfeed/ebb/internal/ops/config"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -47,6 +48,7 @@ type Leader struct {
 	mu        sync.Mutex // taken after the planner's and the placer's
 	key       []byte
 	settings  Settings
+	parts     map[string]*config.Config // of settings.Config, by service
 	caps      capSizes
 	book      *lease.Book
 	roll      *lease.Roll
@@ -74,7 +76,7 @@ type Leader struct {
 // leader grants nothing before Confirm.
 func New(now mono.Time, o Office) *Leader {
 	l := &Leader{
-		epoch: o.Epoch, key: o.Key, settings: o.Settings, caps: capsOf(o.Settings.Config), planner: newPlanner(now, o),
+		epoch: o.Epoch, key: o.Key, settings: o.Settings, parts: services.Parts(o.Settings.Config), caps: capsOf(o.Settings.Config), planner: newPlanner(now, o),
 		book: lease.NewBook(now, o.Epoch, lease.VersionFrom(o.Saved.GetHorizon())), roll: lease.NewRoll(now, o.Epoch),
 		save: o.Saved, savedGates: o.Saved.GetGates(), terms: map[string]*terms{}, relays: map[uint64]relayZones{},
 	}
@@ -101,7 +103,7 @@ func (l *Leader) Set(s Settings) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if s.Config != l.settings.Config {
-		l.caps = capsOf(s.Config)
+		l.parts, l.caps = services.Parts(s.Config), capsOf(s.Config)
 	}
 	l.settings = s
 	l.planner.set(s)

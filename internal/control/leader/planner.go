@@ -116,6 +116,9 @@ func (l *Leader) Plan(now mono.Time) { l.plan(now, func() {}) }
 // NextTurn returns a service's turn that Plan has made due, or nil. The caller must run it.
 func (l *Leader) NextTurn() *services.Turn { return l.planner.policies.Next() }
 
+// OverdueTurns returns those that cannot wait for a free core. The caller must run them all at once.
+func (l *Leader) OverdueTurns() []*services.Turn { return l.planner.policies.Overdue() }
+
 // DrawCurves does the work that advice on replicas rests on, if any is due.
 func (l *Leader) DrawCurves() { l.planner.policies.DrawCurves() }
 

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// obeyWithin is how long a service may take to price a new stop or limit, from the next Confirm. Its terms are then stopped until it has.
+	// obeyWithin is how long a service may take to price a stop, a limit or a configuration that allows it less, from the next Confirm. Its terms are then stopped until it has.
 	obeyWithin = 400 * time.Millisecond
 	// stoppedNumber sets such terms apart from those that they were made of.
 	stoppedNumber = 1 << 62
@@ -35,9 +35,9 @@ type terms struct {
 	unsentShards int // those that they have no room for
 	// expires is lease.Max after the start of the service's last turn under the settings then in force. No client holds them for longer.
 	expires mono.Time
-	// settings are those that they allow for. They must allow for later stops and limits by obeyBy, unless that is zero.
-	settings Settings
-	obeyBy   mono.Time
+	// orders are those that they allow for. They must allow for tighter ones by obeyBy, unless that is zero.
+	orders services.Orders
+	obeyBy mono.Time
 	// askers has when each relay with clients of the service last asked.
 	askers map[uint64]mono.Time
 }
@@ -45,17 +45,17 @@ type terms struct {
 func (l *Leader) takeTerms(c services.Change) {
 	t := l.terms[c.Service]
 	if t == nil {
-		t = &terms{settings: l.decided.settings, askers: map[uint64]mono.Time{}}
+		t = &terms{orders: services.Orders{Settings: l.decided.settings}, askers: map[uint64]mono.Time{}}
 		l.terms[c.Service] = t
 	}
-	commanded := !c.Settings.Same(t.settings)
+	commanded := !c.Orders.Same(t.orders.Settings)
 	if c.Terms != nil {
 		t.priced, t.serial, t.unsentShards = c.Text, c.Terms.Serial, c.UnsentShards
 	}
-	if t.settings = c.Settings; c.Settings.Same(l.settings) {
+	if t.orders = c.Orders; c.Orders.Same(l.settings) {
 		t.expires = c.At.Add(lease.Max)
 	}
-	if !l.settings.Tightens(t.settings) {
+	if !l.ordersOf(c.Service).Tightens(t.orders) {
 		t.obeyBy = 0
 	} else if t.stopped {
 		return
@@ -66,6 +66,10 @@ func (l *Leader) takeTerms(c services.Change) {
 	}
 }
 
+func (l *Leader) ordersOf(service string) services.Orders {
+	return services.Orders{Settings: l.settings, Own: l.parts[service]}
+}
+
 func (l *Leader) send(t *terms, number uint64, text *patch.Text, cut bool) {
 	if t.sent.Add(number, text); cut {
 		l.cuts++
@@ -74,12 +78,14 @@ func (l *Leader) send(t *terms, number uint64, text *patch.Text, cut bool) {
 	t.number = number
 }
 
-// stopDisobedient stops the terms of the services that are slow to price a stop or a limit.
+// stopDisobedient stops the terms of the services that are slow to price tighter orders.
 func (l *Leader) stopDisobedient(now mono.Time) {
 	var late []string
 	for name, t := range l.terms {
 		switch {
-		case t.stopped || !l.settings.Tightens(t.settings):
+		case t.stopped:
+		case !l.ordersOf(name).Tightens(t.orders):
+			t.obeyBy = 0
 		case t.obeyBy == 0:
 			t.obeyBy = now.Add(obeyWithin)
 		case now >= t.obeyBy:

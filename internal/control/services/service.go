@@ -29,6 +29,10 @@ type service struct {
 	rate       float64
 	storeNeeds map[string]policy.StoreNeed
 
+	// orders are those of its last turn. tightened says that the present ones allow less.
+	orders    Orders
+	tightened bool
+
 	// A service is busy in its turn, or while it is being read. passedOver says that a reader has kept it from a turn.
 	busy, inTurn, passedOver bool
 	// hurried asks for a turn at once, and hurrying marks that turn.
@@ -36,6 +40,7 @@ type service struct {
 	turnAt            mono.Time
 	round             uint64
 	cost              time.Duration
+	quick             bool
 	unheard           []heard
 	untold            [topics]func()
 	urgentHold        bool // of those that are untold
@@ -120,8 +125,10 @@ func (a *All) halt(now mono.Time) {
 	replaced := false
 	for _, s := range a.list {
 		if s.busy {
-			a.byName[s.name], replaced = a.start(now, s.name, s.config, policy.WithBelongings(s.saved, s.belongings)), true
-			a.byName[s.name].ContinueFrom(s.out.Terms.GetSerial())
+			fresh := a.start(now, s.name, s.config, policy.WithBelongings(s.saved, s.belongings))
+			fresh.ContinueFrom(s.out.Terms.GetSerial())
+			fresh.cost, fresh.orders = mostCost, s.orders // What made it slow may do so again.
+			a.byName[s.name], replaced = fresh, true
 		}
 	}
 	if replaced {

@@ -109,7 +109,7 @@ func (a *All) Set(now mono.Time, s Settings) {
 func (a *All) command(now mono.Time, settings Settings) {
 	a.settings = settings
 	for _, s := range a.list {
-		s.hurried = true
+		s.hurried, s.tightened = true, Orders{settings, s.config}.Tightens(s.orders)
 		s.tell(ofCommands, func() {
 			s.SetLimit(now, settings.Limit)
 			s.Stop(now, settings.Stopped)
@@ -206,6 +206,7 @@ func (a *All) Share(now mono.Time) {
 	a.now, a.round = now, a.round+1
 	if now.Sub(a.sharedAt) >= shareEvery && len(a.list) > 1 {
 		a.sharedAt = now
+		a.findQuick()
 		a.shareReports()
 		a.shareStoreNeeds()
 		a.divide(now)

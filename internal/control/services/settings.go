@@ -24,13 +24,6 @@ func (s Settings) Same(other Settings) bool {
 	return s.Config == other.Config && s.Stopped == other.Stopped && s.Limit == other.Limit && s.sameScopes(other)
 }
 
-// Tightens reports whether there is a stop or a limit that the earlier settings lacked.
-func (s Settings) Tightens(earlier Settings) bool {
-	return s.Stopped && !earlier.Stopped || s.Limit < earlier.Limit || slices.ContainsFunc(s.Scoped, func(c *pb.LoggedChange) bool {
-		return !slices.ContainsFunc(earlier.Scoped, func(had *pb.LoggedChange) bool { return had.Number == c.Number })
-	})
-}
-
 func (s Settings) sameScopes(other Settings) bool {
 	return slices.EqualFunc(s.Scoped, other.Scoped, func(a, b *pb.LoggedChange) bool { return a.Number == b.Number })
 }

@@ -10,26 +10,18 @@ import (
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
-const (
-	// A service rests between turns for restPerService times the number of services, up to longestTurnRest.
-	// Reports cost less in batches, and a lone service loses nothing.
-	restPerService, longestTurnRest = 500 * time.Microsecond, 100 * time.Millisecond
-	// maxUnheard is how many reports may wait for one service: two seconds' worth from the most relays. Further ones are lost.
-	maxUnheard = 2048
-	// A service's cost is that of its dearest recent turn. It fades by costFade with each turn, and counts up to mostCost.
-	// Those under leastCost take turns as equals. A turn costs more for having waited, so the busiest would otherwise wait ever longer.
-	costFade, leastCost, mostCost = 0.7, 100 * time.Millisecond, time.Second
-)
+// maxUnheard is how many reports may wait for one service: two seconds' worth from the most relays. Further ones are lost.
+const maxUnheard = 2048
 
 // A Turn is one service's chance to take in its reports and do what is due, such as pricing.
 // Until Run ends, nothing else touches that service's policy, and nothing waits for it.
 type Turn struct {
-	all      *All
-	service  *service
-	at       mono.Time
-	settings Settings
-	heard    []heard
-	several  bool
+	all     *All
+	service *service
+	at      mono.Time
+	orders  Orders
+	heard   []heard
+	several bool
 }
 
 // heard is one relay's word on one service.
@@ -47,44 +39,17 @@ type Change struct {
 	Terms *pb.Terms
 	// Cut says that they should reach clients without waiting for their renewals.
 	Cut bool
-	// The terms allow for all that was told before At, and for Settings.
-	At       mono.Time
-	Settings Settings
+	// The terms allow for all that was told before At, and for Orders.
+	At     mono.Time
+	Orders Orders
 	// Text is the terms as they are sent. They lack the UnsentShards that a grant has no room for.
 	Text         *patch.Text
 	UnsentShards int
 }
 
-// Next starts the turn of the service that has waited longest for its cost, or returns nil if none is due.
-// So when cores are short, it is the dearest services whose terms grow old. A service has at most one turn for each Share.
-func (a *All) Next() *Turn {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	var next *service
-	var most float64
-	for _, s := range a.list {
-		if !a.isDue(s) {
-			continue
-		}
-		if s.busy {
-			s.passedOver = !s.inTurn
-		} else if claim := float64(a.now.Sub(s.turnAt)) / float64(max(s.cost, leastCost)); next == nil || claim > most {
-			next, most = s, claim
-		}
-	}
-	if next == nil || a.halted {
-		return nil
-	}
-	return a.begin(next)
-}
-
-func (a *All) isDue(s *service) bool {
-	rest := min(time.Duration(len(a.list))*restPerService, longestTurnRest)
-	return s.round != a.round && (s.hurried || len(a.list) == 1 || a.now.Sub(s.turnAt) >= rest)
-}
-
 func (a *All) begin(s *service) *Turn {
-	t := &Turn{all: a, service: s, at: a.now, settings: a.settings, heard: s.unheard, several: len(a.list) > 1}
+	s.orders, s.tightened = Orders{a.settings, s.config}, false
+	t := &Turn{all: a, service: s, at: a.now, orders: s.orders, heard: s.unheard, several: len(a.list) > 1}
 	s.busy, s.inTurn, s.passedOver, s.turnAt, s.round = true, true, false, a.now, a.round
 	s.unheard, s.hurried, s.hurrying = nil, false, s.hurried
 	return t
@@ -104,7 +69,7 @@ func (t *Turn) Run(elapsed func() time.Duration) (cut bool) {
 			s.InForce(t.at, h.serial)
 		}
 	}
-	out, change := s.Advance(t.at), Change{Service: s.name, At: t.at, Settings: t.settings}
+	out, change := s.Advance(t.at), Change{Service: s.name, At: t.at, Orders: t.orders}
 	if out.Terms != s.out.Terms {
 		change.Cut = out.Cut || reopens(s.out.Terms, out.Terms)
 		s.encoder.encode(out.Terms, t.several, &change)
