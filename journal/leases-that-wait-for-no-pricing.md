@@ -38,6 +38,25 @@ With one service of 8 plans, and 20 busy loops on the controller's core, turns a
 - I first let leases run from the majority alone. An old test wants gates' leases to end too when the whole policy is stuck, and it is right, so they also run from the last `Plan`.
 - The first tests ran on many cores, and passed because there were workers to spare. On two they showed that a turn's cost left out the delay that the test added.
 
+## What a tester found
+
+A model that had not seen my reasons tried 150 services, of which only one was quick. Its tests are in `internal/e2e/leases_test.go`:
+`EBB_TEST_SWEEPS=1 go test ./internal/e2e -run 'TestAQuickService|TestOnePlans|TestANewConfiguration'`.
+
+| Found | Cause | Now |
+|---|---|---|
+| With turns of 30 ms, a limit on one plan stopped an unrelated service for 0.5 to 0.9 s, even when it was raised. | Any new scoped change counted as tighter, for everybody. | Each service's own *orders* are compared, by value (`services/orders.go`). A service whose orders have tightened also goes ahead of the others. |
+| A hung service served a plan for 4.2 s after `mode: off`. | A configuration never counted as tighter. | A change to the service's own part does, unless it is on a short list of those that forbid nothing. So a field that is added later binds by default. |
+| The quick service had no lease for 1.4 s in 12 beside 149 of 90 ms, and for 2.9 s beside 100 of 300 ms. | Turns under 100 ms were equals. And a cost is known only afterwards, so each service that had just become slow held a core for up to 0.2 s first. | The cheapest services, up to 1 s in all, go first once they have waited 1 s. After 1.5 to 2.5 s they start even if no core is free (`services/queue.go`). |
+| It had none for 2.6 s when 100 hung services were started afresh. | Their successors began with no cost. | They begin with the highest. |
+
+Counting every change of the configuration as tighter would have brought the first bug back, for each `ebb apply`. Counting costs from 1 ms again would have starved the busiest services, as above. So ordinary turns are as they were, and the new rules do nothing until a service has waited a second.
+
+The tester priced on three cores. The tests now have one, as every bubble does, which is harder. They pass on both.
+On one core, going first was not enough by itself: the quick service had no lease for 7.5 s in 12 (0.3 s beside turns of 30 ms), since all that are not yet known to be slow go first too. With overdue turns it never lacks one.
+
+Overdue turns have a cost that virtual time cannot show. If most services become slow in the same second, their turns all run together once, and renewals and Raft share the cores with them until they end. Afterwards they are known to be dear, and wait.
+
 ## Not done
 
 - A service whose terms have ended still makes its clients try other relays every few seconds, as a lost leader does.
