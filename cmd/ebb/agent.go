@@ -8,6 +8,8 @@ import (
 	"net"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/lanternfeed/ebb"
 	"github.com/lanternfeed/ebb/internal/client/agent"
 	"github.com/lanternfeed/ebb/internal/wire/identity"
@@ -39,7 +41,9 @@ func (c *agentCmd) Run(ctx context.Context, out *console) error {
 		a := agent.New(client, slog.Default())
 		a.Traces, a.MaxHeld, a.MaxRequests = traces, c.MaxHeld, c.MaxRequests
 		a.Cluster, _ = identity.Parse(c.Cluster) // The client has checked it.
-		return sidecarService{drain: a.Drain, serve: func(ctx context.Context) error {
+		refusals := prometheus.NewCounterFunc(prometheus.CounterOpts{Name: "ebb_agent_refused_requests_total", Help: "Requests that got baseline because --max-requests were open."},
+			func() float64 { return float64(a.Refusals()) })
+		return sidecarService{metrics: []prometheus.Collector{refusals}, drain: a.Drain, serve: func(ctx context.Context) error {
 			defer a.Close()
 			return serveHTTP(ctx, a.Server(l), l)
 		}}

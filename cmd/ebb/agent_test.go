@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"os/exec"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -57,6 +58,23 @@ with ebb.Client() as client:
 			t.Errorf("%q lacks %q", export, want)
 		}
 	}
+}
+
+func TestTheAgentsMetricsCountTheRequestsThatItRefuses(t *testing.T) {
+	t.Parallel()
+	at, web := freeAddr(), freeAddr()
+	spawnEbb(t, "agent", "--relay", freeAddr(), "--listen", at, "--http", web, "--max-requests", "1")
+	spawn(t, []string{"EBB_AGENT=" + at, "PYTHONPATH=../../clients/python/src"}, needProgram(t, "python3"), "-B", "-c", `import ebb, time
+with ebb.Client() as client:
+    def do(baseline):
+        return client.do(ebb.Request(endpoint="home"), baseline, {})
+    while True:
+        do(lambda: do(lambda: time.sleep(0.02)))`)
+	counted := regexp.MustCompile(`(?m)^ebb_agent_refused_requests_total [1-9]`)
+	eventually(t, "a refusal to be counted", func() bool {
+		_, metrics := fetch(http.DefaultClient, http.MethodGet, "http://"+web+"/metrics", nil)
+		return counted.MatchString(metrics)
+	})
 }
 
 // The variables make it log a warning before it is ready.

@@ -119,7 +119,15 @@ scrape_configs:
 	}
 
 	_, exported := fetch(http.DefaultClient, http.MethodGet, client.URL, nil)
-	pages := []string{exported}
+	pages, agent := []string{exported}, freeAddr()
+	spawnEbb(t, "agent", "--relay", freeAddr(), "--listen", freeAddr(), "--http", agent)
+	eventually(t, "the agent's metrics", func() bool {
+		code, page := fetch(http.DefaultClient, http.MethodGet, "http://"+agent+"/metrics", nil)
+		if code == http.StatusOK {
+			pages = append(pages, page)
+		}
+		return code == http.StatusOK
+	})
 	for _, target := range targets {
 		_, page := fetch(webClient(viewer, viewer), http.MethodGet, "https://"+target+"/metrics", nil)
 		pages = append(pages, page)

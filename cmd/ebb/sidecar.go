@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lanternfeed/ebb"
@@ -32,6 +33,8 @@ type sidecar struct {
 type sidecarService struct {
 	serve func(context.Context) error
 	drain func(context.Context)
+	// metrics are served beside the SDK's.
+	metrics []prometheus.Collector
 }
 
 type frontAddrs struct {
@@ -48,13 +51,13 @@ func (s sidecar) run(ctx context.Context, out *console, start func(*ebb.Client) 
 		return badInput(err)
 	}
 	defer client.Close()
-	web, webListener, err := s.transport().HTTPServer(s.http, clientRoutes(ctx, client))
+	service := start(client)
+	web, webListener, err := s.transport().HTTPServer(s.http, clientRoutes(ctx, client, service.metrics))
 	if err != nil {
 		return badInput(fmt.Errorf("--http: %w", err))
 	}
 	defer webListener.Close()
 
-	service := start(client)
 	running, ctx := errgroup.WithContext(ctx)
 	// Probes and metrics go on for as long as the drain does.
 	serving, drained := context.WithCancel(context.WithoutCancel(ctx))
@@ -78,8 +81,8 @@ func (s sidecar) run(ctx context.Context, out *console, start func(*ebb.Client) 
 }
 
 // clientRoutes are ready until ctx ends. Baseline needs no lease, so readiness does not wait for one.
-func clientRoutes(ctx context.Context, client *ebb.Client) http.Handler {
-	mux := newMux(func() bool { return ctx.Err() == nil }, ebbprom.Client(client))
+func clientRoutes(ctx context.Context, client *ebb.Client, own []prometheus.Collector) http.Handler {
+	mux := newMux(func() bool { return ctx.Err() == nil }, append(own, ebbprom.Client(client))...)
 	for path, off := range map[string]bool{"/off": true, "/on": false} {
 		mux.Handle("POST "+path, localCall(func() { client.SetOff(off) }, transport.Client))
 	}

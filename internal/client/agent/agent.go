@@ -46,8 +46,9 @@ type Agent struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 
-	busy          atomic.Int64              // counts sessions, and batches of outcomes that are under way
-	open          atomic.Int64              // counts requests that have not been refused
+	busy          atomic.Int64 // counts sessions, and batches of outcomes that are under way
+	open          atomic.Int64 // counts requests that have not been refused
+	refusals      atomic.Uint64
 	toldOfRefusal atomic.Int64              // is a mono.Time
 	lastPost      atomic.Pointer[time.Time] // of a sender with no session
 	scopes        sync.Map                  // of *scope, by id

@@ -22,8 +22,12 @@ func (a *Agent) admit() bool {
 		return true
 	}
 	a.open.Add(-1)
+	a.refusals.Add(1)
 	return false
 }
+
+// Refusals counts the requests that have come past MaxRequests.
+func (a *Agent) Refusals() uint64 { return a.refusals.Load() }
 
 // refuse answers a request, and keeps only its seat, since it still takes a place from held replies.
 func (s *session) refuse(r *request) {
