@@ -66,6 +66,21 @@ Simulated, with `ebb lab sim NAME --pairs 1 --no-more-pairs --seed 771`, before,
 A real service at 120 requests a second, with one or two in progress, had 1 to 3% `crowded` with 0.5. The model, with 1.2 in progress, serves 95% of its plans. So room is not what such a service lacks. That was not measured again: the runs on a quiet machine failed to start, and the others lost a third of their time to the hypervisor.
 Nor were later work and callers' timeouts measured on quiet real processes. `internal/client/visit_test.go` runs them through `Do` on virtual time. One noisy run of gunicorn with nine threads and 40 ms of later work took p99 from 242 to 449 ms before, and from 199 to 255 ms after, with 0.7% enhanced.
 
+## Later work where p99 may rise
+
+With `allow_slower_p99` and no stated room, a tester (a model) had 10 ms of later work get 13 to 16% of requests shed, for good. The search looks for a number of calls at which arrivals go missing, and requests that have left `Do` blur that number.
+In the model, with plans of 200 ms and a limit that baseline does not reach, these many of 20,000 were shed on seeds 1 and 2:
+
+| Mean places taken by later work | 0 | 0.15 | 0.3 | 0.6 | 1 | 2 | 6 |
+|---|---|---|---|---|---|---|---|
+| 65 a second, a limit from 14 | 18, 18 | 17, 18 | 44, 30 | 132, 105 | 310, 332 | 824, 983 | 1,307, 1,316 |
+| 200, from 20 | 10, 17 | 11, 17 | 19, 55 | 115, 67 | 204, 168 | 2,736, 917 | 7,801, 7,916 |
+| 2,000, from 130 | 14, 112 | 24, 112 | 24, 114 | 37, 60 | 36, 201 | 210, 115 | 1,459, 950 |
+
+The peak's rule shed none in any of them. So it takes over from 0.2 places, or a 64th of the top if that is more. The tester's case went from 1,978 shed to 1, as without Ebb.
+It costs most of the plans, limit or none: that case keeps 1%, and with 3 ms of later work, which the search had coped with, 14 to 16% where it had 42%. `MaxHeld` brings them back.
+Counting each request until its context ends was not built: a limiter frees its place before that, so the count would pass the limit, which makes the search start again.
+
 ## What failed
 
 To win `hit98` back, the margin for work before `Do` was added to the peak's as a square. That raised the model's coverage from 64–76% to 76–81%, but a limit of 18 then shed 25 to 33 requests, against 5 to 10, and 0 to 3 with no plan. It was not shipped.
@@ -73,4 +88,4 @@ To win `hit98` back, the margin for work before `Do` was added to the peak's as 
 ## Not done
 
 - The front sees no later work, and nor does Go with a context that ends early or never: `TestWorkThatNothingShowsFillsNoWorkers`.
-- With `allow_slower_p99` and no stated room, the search for a limit stays, with its known issues. The peak's rule would end them, and nearly all of such an endpoint's plans too. With a stated room the search is not used.
+- With `allow_slower_p99`, little later work and no stated room, the search for a limit stays, with its known issues. The peak's rule would end them, and nearly all of such an endpoint's plans too. With a stated room the search is not used.

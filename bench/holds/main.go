@@ -57,7 +57,7 @@ func (r *rival) Leave(now mono.Time, _ *room.Seat, _ time.Duration) bool {
 	return false
 }
 
-func (r *rival) Rested(room.Place, time.Duration) {}
+func (r *rival) Ended(mono.Time, room.Place, time.Duration, time.Duration) {}
 
 func (r *rival) Deserted(mono.Time, room.Place, room.Departure) {}
 

@@ -46,7 +46,7 @@ func Do[T any](ctx context.Context, c *Client, in choose.Input, arrived time.Tim
 	var d choose.Decision
 	if remote != nil {
 		seat.Seat = remote.Seat
-		seat.Tell(&in)
+		seat.tell(ctx, &in, now.Sub(start))
 	} else {
 		seat.begin(ctx, &in, now, start, arrived, c.script.Decide == nil)
 		defer func() { seat.end(ctx, reply.Held, d.Cutoff > 0 || d.Terms != nil) }()

@@ -106,7 +106,7 @@ func (r *race[T]) takeRoom(hold context.Context, a *attempt, now mono.Time, past
 	}
 	if a.returned.Load() != 0 {
 		in.with(func(in *room.Room) {
-			if !pastPeak || in.MaxHeld > 0 {
+			if !pastPeak || !in.Searches() {
 				in.Ahead(r.place)
 			}
 		})

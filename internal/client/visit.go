@@ -24,7 +24,14 @@ func (v *visit) begin(ctx context.Context, in *choose.Input, now, start mono.Tim
 		return
 	}
 	v.Seat, v.seated = v.client.room.Enter(now, start, in.MeasuredAs(), signsOf(ctx, in.User, arrived)), true
-	v.Tell(in)
+	v.tell(ctx, in, now.Sub(start))
+}
+
+// tell gives a decision the seat, and takes the work after the call from the time that its caller will wait.
+func (v *visit) tell(ctx context.Context, in *choose.Input, elapsed time.Duration) {
+	if v.Tell(in); v.Rest > 0 {
+		in.Deadline = deadline(ctx, in.Deadline, elapsed-v.Rest)
+	}
 }
 
 // signsOf is for a request of this process, whose arrival may be zero.
@@ -53,20 +60,20 @@ func (v *visit) end(ctx context.Context, held time.Duration, leased bool) {
 		v.client.room.passed()
 	} else if now := mono.Quick(); v.client.room.Leave(now, &v.Seat, held) && leased && ctx.Err() == nil {
 		deadline, _ := ctx.Deadline()
-		go v.client.timeRest(v.Place, now, ctx.Done(), deadline)
+		go v.client.timeRest(v.Place, now, held, ctx.Done(), deadline)
 	}
 }
 
 // timeRest waits for the end of a request's context, unless that is its deadline's doing.
 // It is not given the context itself, which some servers use again for another request.
-func (c *Client) timeRest(p room.Place, since mono.Time, done <-chan struct{}, deadline time.Time) {
+func (c *Client) timeRest(p room.Place, since mono.Time, held time.Duration, done <-chan struct{}, deadline time.Time) {
 	tooLong := time.NewTimer(room.LongestRest)
 	defer tooLong.Stop()
 	select {
 	case <-done:
 		if deadline.IsZero() || time.Now().Before(deadline) {
-			took := mono.Quick().Sub(since)
-			c.room.with(func(r *room.Room) { r.Rested(p, took) })
+			now := mono.Quick()
+			c.room.with(func(r *room.Room) { r.Ended(now, p, now.Sub(since), held) })
 		}
 	case <-tooLong.C:
 	case <-c.closed.Done():

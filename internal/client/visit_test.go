@@ -10,6 +10,7 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/base/bubble"
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/client/choose"
 	"github.com/lanternfeed/ebb/internal/client/room"
 	"github.com/lanternfeed/ebb/internal/client/script"
@@ -17,12 +18,18 @@ import (
 
 const ms = time.Millisecond
 
-// heeding returns a client that gives every request the plan "first", within a cutoff of 60 ms and its deadline.
+// heldOut marks the context of a request that is to get no plan.
+type heldOut struct{}
+
+// heeding returns a client that gives all other requests the plan "first", within a cutoff of 60 ms and its deadline.
 func heeding(t *testing.T, maxHeld int) *Client {
 	c := Start(Config{MaxHeld: maxHeld, Script: script.Script{Stub: &script.Stub{Ending: choose.Enhanced}, Decide: func(in *choose.Input) choose.Decision {
 		cutoff := 60 * ms
 		if in.Deadline > 0 {
 			cutoff = min(cutoff, in.Deadline)
+		}
+		if in.Segment == "held out" {
+			return choose.Decision{Reason: choose.Holdout, Cutoff: cutoff}
 		}
 		return choose.Decision{Plan: &choose.Plan{Name: "first"}, Reason: choose.Chosen, Cutoff: cutoff, SafeCutoff: cutoff}
 	}}})
@@ -52,7 +59,11 @@ func serve(c *Client, handle func(do func(context.Context))) float64 {
 		baseline := taking(10*ms + time.Duration(random.ExpFloat64()*float64(10*ms)))
 		all.Go(func() {
 			handle(func(ctx context.Context) {
-				if res, _ := Do(ctx, c, choose.Input{}, time.Time{}, baseline, Plans[string]{"first": taking(50 * ms)}); res.Ending == choose.Enhanced {
+				var in choose.Input
+				if ctx.Value(heldOut{}) != nil {
+					in.Segment = "held out"
+				}
+				if res, _ := Do(ctx, c, in, time.Time{}, baseline, Plans[string]{"first": taking(50 * ms)}); res.Ending == choose.Enhanced {
 					enhanced.Add(1)
 				}
 			})
@@ -121,6 +132,43 @@ func TestHoldsEndSoonerOnceACallerHasLeftDuringOne(t *testing.T) {
 			t.Errorf("%d callers left, and %d with no plan", with, without)
 		}
 	})
+}
+
+func TestAHoldLeavesItsCallerTimeForTheWorkAfterDo(t *testing.T) {
+	slowtest.Sweep(t)
+	const timeout, rest = 130 * ms, 90 * ms
+	for name, within := range map[string]func(context.Context) (context.Context, func()){
+		"stated": func(ctx context.Context) (context.Context, func()) { return context.WithTimeout(ctx, timeout) },
+		"unstated": func(ctx context.Context) (context.Context, func()) {
+			ctx, leave := context.WithCancel(ctx)
+			time.AfterFunc(timeout, leave)
+			return ctx, leave
+		},
+	} {
+		bubble.Run(t, name, func(t *testing.T) {
+			missed := func(c *Client) int64 {
+				var sent, missed atomic.Int64
+				serve(c, func(do func(context.Context)) {
+					ctx, end := within(t.Context())
+					defer end()
+					if sent.Add(1)%50 == 0 {
+						ctx = context.WithValue(ctx, heldOut{}, true)
+					}
+					do(ctx)
+					if _, err := taking(rest)(ctx); err != nil {
+						missed.Add(1)
+					}
+				})
+				return missed.Load()
+			}
+			off := heeding(t, 0)
+			off.SetOff(true)
+			with, without := missed(heeding(t, 100)), missed(off)
+			if t.Log(with, without); with > without+400 {
+				t.Errorf("%d callers left, and %d with no plan", with, without)
+			}
+		})
+	}
 }
 
 func TestAHoldThatIsReleasedShowsNoTimeout(t *testing.T) {

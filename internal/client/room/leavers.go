@@ -13,11 +13,15 @@ const (
 	mostLeavers = 128
 	// One timeout shows at ages that differ by up to sameShare of it and sameSlack, since requests queue before their start.
 	sameShare, sameSlack = 0.08, time.Millisecond
-	// A timeout that chance would show once in n leavers stands for falseShare of the time between leavers, times n to the power doubt,
-	// and for longestFinding at most. So callers that leave at random shorten holds for a few times that share of the time.
-	falseShare, doubt, longestFinding = 0.002, 0.8, time.Hour
-	// Until fewLeavers have been seen, there is taken to be at least firstGap between them.
-	fewLeavers, firstGap = 8, 20 * time.Minute
+	// A timeout that chance would show once in n leavers stands for falseShare of the requests between leavers, times n to the power doubt.
+	// So callers that leave at random shorten holds for a few times that share of the requests.
+	falseShare, doubt = 0.002, 0.8
+	// There are taken to be longestRun requests between leavers at most, and that many until fewLeavers have been seen.
+	fewLeavers, longestRun = 8, 2500
+	// However sure it is, a timeout that costs evenShare of the callers shortens half of the holds, and one that costs a tenth of that, a hundredth.
+	// Its share is that of the latest fewLosses. It may always stand for leastFinding requests, and never for over longestFinding.
+	evenShare, fewLosses         = 0.001, 4
+	leastFinding, longestFinding = 32, time.Hour
 )
 
 // Departure is how much is known of when a caller left.
@@ -38,69 +42,93 @@ const (
 type leavers struct {
 	latest [mostLeavers]leaver
 	seen   int
-	found  []timeout // each is shorter than the next, and ends sooner
+	// requests counts the endpoint's, and is the clock by which findings last.
+	requests int64
+	found    []timeout
 }
 
 type leaver struct {
 	at  mono.Time
 	age time.Duration
 	how Departure
+	// It left at the request numbered from, and so shortened holds until the one numbered to.
+	from, to int64
 }
 
 type timeout struct {
 	age   time.Duration
+	to    int64
 	until mono.Time
 }
 
-// timeout is the shortest that stands, or 0.
-func (l *leavers) timeout(now mono.Time) time.Duration {
-	for _, t := range l.found {
-		if now < t.until {
-			return t.age
-		}
+// enter counts a request, and returns the shortest timeout that stands, or 0.
+func (l *leavers) enter(now mono.Time) time.Duration {
+	l.requests++
+	l.found = slices.DeleteFunc(l.found, func(t timeout) bool { return l.requests > t.to || now >= t.until })
+	if len(l.found) == 0 {
+		return 0
 	}
-	return 0
+	return l.found[0].age
 }
 
 // note takes a caller that left at the given age of its request. None can be seen to leave before unseen.
+// Only one that a hold has lost shortens holds. The others are evidence.
 func (l *leavers) note(now mono.Time, age, unseen time.Duration, how Departure) {
-	l.latest[l.seen%mostLeavers] = leaver{now, age, how}
-	if l.seen++; how == DuringBaseline {
+	this := &l.latest[l.seen%mostLeavers]
+	*this = leaver{now, age, how, l.requests, l.requests}
+	if l.seen++; how != DuringHold {
 		return
 	}
 	slack := time.Duration(sameShare*float64(age)) + sameSlack
 	from, to := age-slack, age+slack
 	var alike, others int
-	// A timeout that no hold meets is no concern. One that has been found is kept up by the baselines that meet it.
-	met := slices.ContainsFunc(l.found, func(t timeout) bool { return from <= t.age && t.age <= to })
-	first, counted := now, mono.Time(math.MinInt64)
+	var lost []*leaver
+	first, counted := l.requests, mono.Time(math.MinInt64)
 	for n := max(l.seen-mostLeavers, 0); n < l.seen; n++ {
 		o := &l.latest[n%mostLeavers]
-		switch first = min(first, o.at); {
+		switch first = min(first, o.from); {
 		case o.age > to:
 		case o.age < from || o.how == DuringBaseline:
 			others++
 		case o.at > counted.Add(sameSlack): // Calls that are cancelled together are one caller's.
-			alike, counted, met = alike+1, o.at, met || o.how == DuringHold
+			if alike, counted = alike+1, o.at; o.how == DuringHold {
+				lost = append(lost, o)
+			}
 		}
 	}
-	if !met {
-		return
-	}
-	gap := now.Sub(first) / time.Duration(others+1)
+	run := l.requests - first
 	if l.seen <= fewLeavers {
-		gap = max(gap, firstGap/time.Duration(others+1))
+		run = max(run, longestRun)
 	}
 	chance := atLeast(alike, alike+others, float64(to-max(from, unseen))/float64(to-unseen))
-	l.find(now, timeout{age, now.Add(time.Duration(min(falseShare*float64(gap)*(math.Pow(chance, -doubt)-1), float64(longestFinding))))})
+	sure := falseShare * min(float64(run)/float64(others+1), longestRun) * (math.Pow(chance, -doubt) - 1)
+	this.to += int64(min(sure, worth(shareOf(lost))))
+	l.find(now, age, this.to)
 }
 
-func (l *leavers) find(now mono.Time, t timeout) {
-	covers := func(a, b timeout) bool { return a.age <= b.age && a.until >= b.until }
+// shareOf is the share of the requests that the latest losses were, among those whose holds they had not shortened.
+func shareOf(lost []*leaver) float64 {
+	if lost = lost[max(len(lost)-1-fewLosses, 0):]; len(lost) < 2 {
+		return 0
+	}
+	exposed, since := int64(len(lost)), lost[0].to
+	for _, o := range lost[1:] {
+		exposed, since = exposed+max(o.from-since, 0), max(since, o.to)
+	}
+	return float64(len(lost)-1) / float64(exposed)
+}
+
+// worth is for how many requests a timeout may stand that costs so great a share of the callers.
+func worth(share float64) float64 { return leastFinding + share/(evenShare*evenShare) }
+
+// find makes a timeout stand up to the request numbered to. Each that is kept is shorter than the next, and ends sooner.
+func (l *leavers) find(now mono.Time, age time.Duration, to int64) {
+	t := timeout{age, to, now.Add(longestFinding)}
+	covers := func(a, b timeout) bool { return a.age <= b.age && a.to >= b.to }
 	if slices.ContainsFunc(l.found, func(o timeout) bool { return covers(o, t) }) {
 		return
 	}
-	l.found = slices.DeleteFunc(l.found, func(o timeout) bool { return o.until <= now || covers(t, o) })
+	l.found = slices.DeleteFunc(l.found, func(o timeout) bool { return covers(t, o) })
 	later := slices.IndexFunc(l.found, func(o timeout) bool { return o.age > t.age })
 	if later < 0 {
 		later = len(l.found)

@@ -28,6 +28,8 @@ const (
 	wideMargin = 4
 	// A queue that holds have made is gone after longestDrain arrivals, and drainPerPlace more for each place.
 	longestDrain, drainPerPlace, rushRate = 512, 8, 1.3
+	// A limit stays hidden if rests take, on average, over fewResting places and over restingShare of the top.
+	fewResting, restingShare = 0.2, 1.0 / 64
 )
 
 // limit bounds the holds that are meant to pass baseline's peak. It can only find a process's limit by meeting it,
@@ -81,6 +83,12 @@ func (g *gaps) note(gap time.Duration) {
 	}
 	g.seen = min(g.seen+1, remembered)
 	g.mean += (gap - g.mean) / time.Duration(g.seen)
+}
+
+// showsBeside reports whether a limit could be found while so many requests, on average, keep their places after their calls.
+// Those are not counted, so arrivals go missing at no one number.
+func (l *limit) showsBeside(resting float64) bool {
+	return resting <= max(fewResting, restingShare*float64(l.top))
 }
 
 // margin is how many places under the top show the usual gap.

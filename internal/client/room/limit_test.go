@@ -99,3 +99,27 @@ func TestNoRequestIsShedBeforeALimitIsFound(t *testing.T) {
 	}
 	knownbug.Shows(t, refused, "a limit over baseline's peak shows only by refusing requests")
 }
+
+func TestWorkAfterTheCallGetsNoMoreRequestsShedWhereP99MayRise(t *testing.T) {
+	slowtest.Sweep(t)
+	for _, s := range []roomtest.Service{
+		{PerSecond: 200, Places: 20, After: 2 * ms}, {PerSecond: 200, Places: 22, After: 10 * ms, AfterExactly: true}, {PerSecond: 200, Places: 30, After: 30 * ms},
+		{PerSecond: 65, Places: 14, After: 3 * ms}, {PerSecond: 65, Places: 15, After: 15 * ms}, {PerSecond: 2000, Places: 140, After: 3 * ms},
+	} {
+		s.Processes, s.Requests, s.Sheds, s.Contexts, s.Plan, s.SlowerP99 = 1, 20000, true, true, longPlan, true
+		o := s.Run(1, newRoom)
+		if t.Logf("%+v", o); o.Refused > 0.002 {
+			t.Errorf("%+v: %+v", s, o)
+		}
+	}
+}
+
+func TestWritingTheReplyCostsNoPlansWhereP99MayRise(t *testing.T) {
+	slowtest.Sweep(t)
+	for _, perSecond := range []float64{5, 200, 2000} {
+		s := roomtest.Service{PerSecond: perSecond, Requests: 20000, Processes: 1, Places: 10000, After: ms / 2, Contexts: true, Plan: longPlan, SlowerP99: true}
+		if o := s.Run(1, newRoom); o.Enhanced < 0.9 {
+			t.Errorf("%+v: %+v", s, o)
+		}
+	}
+}

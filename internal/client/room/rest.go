@@ -11,7 +11,9 @@ import (
 const (
 	// LongestRest is how long a request is watched after its call. A context that lasts longer is no one request's.
 	LongestRest = 2 * time.Second
-	// The latest mostRests are kept. One is timed each restsApart, or each firstRestsApart until there are fewRests.
+	// A reply that leaves within leastHold of its baseline has waited for nothing.
+	leastHold = time.Millisecond
+	// The latest mostRests are kept. One of each kind is timed each restsApart, or each firstRestsApart until there are fewRests.
 	mostRests, fewRests         = 128, 16
 	restsApart, firstRestsApart = 50 * time.Millisecond, 5 * time.Millisecond
 )
@@ -23,19 +25,23 @@ type rest struct {
 
 	samples [mostRests]time.Duration
 	seen    int
-	asked   mono.Time
+	// Replies that were not held are timed apart, however few they are, since no hold has had their rests cut short.
+	askedHeld, askedUnheld mono.Time
 }
 
 // due reports whether the rest that begins now should be timed.
-func (r *rest) due(now mono.Time) bool {
-	apart := restsApart
-	if r.seen < fewRests {
+func (r *rest) due(now mono.Time, held, urgent bool) bool {
+	apart, asked := restsApart, &r.askedUnheld
+	if held {
+		asked = &r.askedHeld
+	}
+	if r.seen < fewRests || urgent {
 		apart = firstRestsApart
 	}
-	if r.asked != 0 && now.Sub(r.asked) < apart {
+	if *asked != 0 && now.Sub(*asked) < apart {
 		return false
 	}
-	r.asked = now
+	*asked = now
 	return true
 }
 

@@ -10,7 +10,8 @@
 //   - If no requests arrive while only held replies are in progress, they may be queueing outside, as for a worker that
 //     takes one at a time. Such a process holds replies for only a small share of its time.
 //
-// An endpoint that is allowed a slower p99 asks for more than that, and is bounded only by a limit that has been met.
+// An endpoint that is allowed a slower p99 asks for more than that, and is bounded only by a limit that has been met,
+// unless work after the calls would hide that.
 // journal/bugs/bug-held-replies-get-requests-shed.md has what each of the two does alone.
 //
 // The room also learns when an endpoint's callers give up, so that holds end before that.
@@ -77,6 +78,7 @@ type endpoint struct {
 	crowd
 	after   rest
 	leavers leavers
+	ends    ends
 }
 
 // Seat is what a request is told as it enters.
@@ -87,9 +89,9 @@ type Seat struct {
 	Full bool
 	// Timeout, unless zero, is how long after their start its endpoint's callers have lately given up.
 	Timeout time.Duration
-	// RestSpread is by how much the work that follows its endpoint's calls may be longer than usual.
-	RestSpread time.Duration
-	Place      Place
+	// Rest is how long the work that follows its endpoint's calls may take, and RestSpread by how much that is longer than usual.
+	Rest, RestSpread time.Duration
+	Place            Place
 	Call
 }
 
@@ -105,7 +107,7 @@ type Place struct {
 func (s *Seat) Tell(in *choose.Input) {
 	in.Crowded, in.Full, in.Partial, in.HeldBefore = s.Crowded, s.Full, s.Partial, s.Held
 	if in.RestSpread = s.RestSpread; s.Timeout > 0 {
-		in.Deadline = choose.Within(in.Deadline, s.Timeout)
+		in.Deadline = choose.Within(in.Deadline, s.Timeout-s.Rest)
 	}
 }
 
@@ -114,7 +116,7 @@ type Hold struct {
 	// Start and Place are the request's.
 	Start mono.Time
 	Place Place
-	// PastPeak says that its endpoint is allowed a slower p99.
+	// PastPeak says that its endpoint is allowed a slower p99. Room.Hold clears it if that makes no difference.
 	PastPeak bool
 	// End makes the reply leave. It is for whoever Enter returns the hold to.
 	End func()
@@ -132,7 +134,7 @@ func (r *Room) Enter(now, start mono.Time, name string, signs Signs) (seat Seat,
 	}
 	own := r.endpointOf(seat.place.endpoint)
 	seat.Place = Place{endpoint: own, start: start, entered: now}
-	seat.Timeout, seat.RestSpread = own.leavers.timeout(now), own.after.most-own.after.mean
+	seat.Timeout, seat.Rest, seat.RestSpread = own.leavers.enter(now), own.after.most, own.after.most-own.after.mean
 	if r.MaxHeld > 0 {
 		// One that finds every place taken may still get one when its baseline has ended.
 		seat.Full = r.stated.full(r.forecast(&seat, max(r.MaxHeld-r.stated.taken(now), 0), true))
@@ -145,14 +147,20 @@ func (r *Room) Enter(now, start mono.Time, name string, signs Signs) (seat Seat,
 	}
 	own.enter(now, start)
 	r.all.enter(now, start)
-	r.forecast(&seat, r.spare(own), r.credit >= 0)
-	r.limit.enter(r.at)
-	seat.Full = r.limit.full()
+	alone := r.forecast(&seat, r.spare(own), r.credit >= 0)
+	if r.limit.enter(r.at); r.Searches() {
+		seat.Full = r.limit.full()
+	} else {
+		seat.Full = r.stated.full(alone)
+	}
 	if end = r.makeWay(own); end == nil {
 		end = r.limit.makeWay()
 	}
 	return seat, end
 }
+
+// Searches reports whether holds that may pass baseline's peak are bounded only by a limit that they meet.
+func (r *Room) Searches() bool { return r.MaxHeld == 0 && r.limit.showsBeside(r.all.resting()) }
 
 // forecast sets a seat's Crowded. It returns what that would be for a request's only call.
 func (r *Room) forecast(seat *Seat, spare int, mayHold bool) (alone float64) {
@@ -169,7 +177,7 @@ func (r *Room) forecast(seat *Seat, spare int, mayHold bool) (alone float64) {
 }
 
 // Leave notes that a request's call has returned, after being held for so long.
-// It reports whether Rested should be told when the call's context ends.
+// It reports whether Ended should be told when the call's context ends.
 func (r *Room) Leave(now mono.Time, seat *Seat, held time.Duration) (watch bool) {
 	r.calls.end(now, &seat.Call, held)
 	r.advance(now)
@@ -182,13 +190,22 @@ func (r *Room) Leave(now mono.Time, seat *Seat, held time.Duration) (watch bool)
 		r.threads.leave(work + held)
 		r.restsUntil = max(r.restsUntil, now.Add(max(own.after.mean, r.threads.rest())))
 	}
-	return r.calls.endsItsContext(&seat.Call) && own.after.due(now)
+	return r.calls.endsItsContext(&seat.Call) && own.after.due(now, held >= leastHold, own.ends.suspects())
 }
 
 // Rested notes that a request went on for so long after its last call.
 func (r *Room) Rested(p Place, took time.Duration) {
 	if took <= LongestRest {
 		p.endpoint.after.note(max(took, 0))
+	}
+}
+
+// Ended is Rested for a request whose context has just ended, which may be because its caller has left.
+func (r *Room) Ended(now mono.Time, p Place, rest, held time.Duration) {
+	r.Rested(p, rest)
+	own, age := p.endpoint, now.Sub(p.start)
+	if share := own.ends.note(end{age, rest, held >= leastHold}); share > 0 {
+		own.leavers.find(now, age, own.leavers.requests+int64(worth(share)))
 	}
 }
 
@@ -217,7 +234,8 @@ func (r *Room) learn(p Place, lost float64) {
 
 // Hold reports whether a reply may wait for its plan. If so, Unhold is due, however the wait ends.
 func (r *Room) Hold(now mono.Time, h *Hold) bool {
-	if r.advance(now); h.PastPeak && r.MaxHeld == 0 {
+	r.advance(now)
+	if h.PastPeak = h.PastPeak && r.Searches(); h.PastPeak {
 		return r.limit.hold(r.at, h)
 	}
 	switch r.behind += (1 - r.behind) / remembered; {

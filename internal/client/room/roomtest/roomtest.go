@@ -18,7 +18,7 @@ import (
 type Rule interface {
 	Enter(now, start mono.Time, endpoint string, signs room.Signs) (room.Seat, *room.Hold)
 	Leave(mono.Time, *room.Seat, time.Duration) bool
-	Rested(room.Place, time.Duration)
+	Ended(now mono.Time, p room.Place, rest, held time.Duration)
 	Deserted(mono.Time, room.Place, room.Departure)
 	Ahead(room.Place)
 	Hold(mono.Time, *room.Hold) bool
@@ -59,8 +59,11 @@ type Service struct {
 	// Cutoff, unless zero, ends holds. Hasty is the share of callers that give up after about Timeout.
 	Cutoff, Timeout time.Duration
 	Hasty           float64
-	// Fickle is the share of callers that leave at any time in their first 100 ms.
-	Fickle float64
+	// Fickle is the share of callers that leave at any time in the 100 ms that follow their first Patient.
+	Fickle  float64
+	Patient time.Duration
+	// Holdout is the share of requests that get no plan.
+	Holdout float64
 	// Other, unless zero, is about how long the requests of a second endpoint take. They are as many, and need no place.
 	Other time.Duration
 }
@@ -69,7 +72,7 @@ type Service struct {
 type Outcome struct {
 	P99                       time.Duration
 	Refused, Enhanced, Wasted float64
-	// Missed are the replies that were held until a hasty caller had left.
+	// Missed are the replies that hasty callers would have had but for a hold.
 	Missed float64
 	// LastRefused is how long after the start that was.
 	LastRefused time.Duration
@@ -184,7 +187,7 @@ func (r *run) newRequest() request {
 	case habit < r.Hasty:
 		q.hasty, q.patience = true, time.Duration((0.95+0.05*r.habits.Float64())*float64(r.Timeout))
 	case habit < r.Hasty+r.Fickle:
-		q.patience = time.Duration(r.habits.Float64() * 100e6)
+		q.patience = r.Patient + time.Duration(r.habits.Float64()*100e6)
 	}
 	return q
 }
@@ -238,10 +241,18 @@ func (r *run) serve(p *process, q request) {
 	}
 	seat, entered := r.enter(p, "home", signs), r.now
 	reply := func() {
-		watched, left := p.Leave(r.now, &seat, max(r.now.Sub(entered)-q.baseline, 0)), r.now
-		r.after(q.after, func() {
+		held := max(r.now.Sub(entered)-q.baseline, 0)
+		watched, left, rest := p.Leave(r.now, &seat, held), r.now, q.after
+		if remains := q.patience - left.Sub(entered); q.patience > 0 && remains <= 0 {
+			watched = false // Its context has ended already.
+		} else if q.patience > 0 && remains < rest {
+			if rest = remains; q.hasty && q.baseline+q.after < q.patience {
+				r.Missed += r.one()
+			}
+		}
+		r.after(rest, func() {
 			if watched {
-				p.Rested(seat.Place, q.after)
+				p.Ended(r.now, seat.Place, rest, held)
 			}
 			if p.open--; r.Threads {
 				p.idle = append(p.idle, left)
@@ -261,7 +272,7 @@ func (r *run) serve(p *process, q request) {
 	}
 	r.after(q.baseline, func() {
 		switch {
-		case r.SlowerP99 && seat.Full, !r.SlowerP99 && q.luck < seat.Crowded:
+		case q.luck > 1-r.Holdout, r.SlowerP99 && seat.Full, !r.SlowerP99 && q.luck < seat.Crowded:
 			reply()
 		case r.SlowerP99 && r.sent < warmUp && q.luck > float64(r.sent)/warmUp:
 			reply()
