@@ -61,3 +61,23 @@ The chances of a wait and the rate of strays are fitted, not measured. The first
 - The simulator still charges nothing for the decision code's own time.
 
 `--costs 0.5` keeps the old numbers, and the simulator's tests still use them, since their limits were set with them.
+
+The fit was not checked on new seeds, on whole runs of those scenarios, or on the code after that day's changes to the dispatcher. Its figures are those of the runs that it was fitted to.
+
+## Its speed
+
+The aim was a pair of `big-hosts` in five minutes, and that is not shown. One treated half of `big-zone`, a third of it, took 265 s of CPU at c82a6e35, on a busy machine:
+
+| | Share |
+|---|---|
+| Gates going through their queues, and summing them | 49% |
+| Dispatchers scoring the plans that they might cull | 10% |
+| The simulator's own queue of events | 3% |
+
+Once gates looked only at the front of their queues, those two shares were 22% and 13%. The rest of the profile is flat, as all of `steady`'s is, so nothing in the simulator itself was changed.
+
+Zones run side by side and meet every virtual millisecond, so a pair takes about as long as its slowest zone's treated half if it has four free cores. At a load average of 200 it got under one core, and was stopped after 17 minutes, with 55% of the treated half done.
+
+```sh
+time ebb lab sim big-hosts --pairs 1 --no-more-pairs --out /tmp/big
+```
