@@ -34,6 +34,10 @@ func compare(all [][]sample, of func(sample) float64) contrast {
 		a, b := mean(off, of), mean(on, of)
 		c.off, c.on, squares = c.off+a/n, c.on+b/n, squares+(b-a)*(b-a)
 	}
+	if c.couples < 2 {
+		c.miss = math.Inf(1)
+		return c
+	}
 	c.miss = 2 * math.Sqrt(max(squares/n-(c.on-c.off)*(c.on-c.off), 0)/(n-1))
 	return c
 }

@@ -1,0 +1,111 @@
+// Guards simulates single pairs on several seeds, and prints one line for each, so that two builds' guards can be raced.
+//
+//	go run -C bench ./guards --seeds 101,102,103 practice/busy-vms practice/work-draws-steal
+package main
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/alecthomas/kong"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lanternfeed/ebb/lab/raw"
+	"github.com/lanternfeed/ebb/lab/scenario"
+	"github.com/lanternfeed/ebb/lab/sim"
+)
+
+type race struct {
+	Scenarios []string      `arg:""`
+	Seeds     []uint64      `default:"0" help:"Each is added to the scenario's own."`
+	Hosts     int           `help:"How many hosts (default: the scenario's)."`
+	RoundTrip time.Duration `help:"Added to every link."`
+	AtOnce    int           `default:"4" help:"How many pairs run at once."`
+	Attempts  bool          `help:"Also print the share of each second's requests that attempted a plan, the main endings, and the cuts."`
+}
+
+func main() {
+	command := kong.Parse(&race{})
+	command.FatalIfErrorf(command.Run())
+}
+
+func (r *race) Run() error {
+	var pairs errgroup.Group
+	pairs.SetLimit(r.AtOnce)
+	for _, name := range r.Scenarios {
+		s, err := scenario.Load(name)
+		if err != nil {
+			return err
+		}
+		for _, seed := range r.Seeds {
+			pairs.Go(func() error { return r.pair(s, seed) })
+		}
+	}
+	return pairs.Wait()
+}
+
+func (r *race) pair(s *scenario.Scenario, seed uint64) (err error) {
+	o := sim.Options{Scenario: s, Shape: scenario.Shape{Hosts: r.Hosts}, Seed: s.Seed + seed, Pairs: 1, ExactPairs: true, RoundTrip: scenario.RoundTrip(r.RoundTrip)}
+	if r.Attempts {
+		if o.Out, err = os.MkdirTemp("", "guards"); err != nil {
+			return err
+		}
+		defer os.RemoveAll(o.Out)
+	}
+	rep, err := sim.Run(context.Background(), o)
+	if err != nil {
+		return err
+	}
+	line := fmt.Sprintf("%s hosts=%d seed=+%d harvest=%.3f broken=%d failed=%d p99=%.3f worst=%.2f", s.Name, rep.Hosts, seed,
+		rep.HarvestByPair[0], rep.Latency.BrokenS, rep.Failures.OnlyTreated, rep.P99Ratio.Whole, rep.P99Ratio.WorstWindow)
+	if r.Attempts {
+		pairs, err := raw.Open(o.Out)
+		if err != nil {
+			return err
+		}
+		more, err := attempts(s, pairs[0].Treated)
+		if err != nil {
+			return err
+		}
+		line += more
+		for _, g := range rep.Guards {
+			line += fmt.Sprintf("\n  %d to %d s: %s, %s %s. %s", g.FromS, g.ToS, g.Name, g.Plan, g.Where, g.Evidence)
+		}
+	}
+	fmt.Println(line)
+	return nil
+}
+
+// attempts describes a treated half. Its start is the first second with nine tenths of the usual attempts, which are the median second's.
+func attempts(s *scenario.Scenario, half *raw.Recording) (string, error) {
+	requests, tried := make([]int, int(s.DurationS)), make([]int, int(s.DurationS))
+	endings, counted := map[string]float64{}, 0.0
+	err := half.Requests.Each(func(q *raw.Request) {
+		second := min(int(q.Scheduled.Seconds()), len(requests)-1)
+		if requests[second]++; q.Plan != scenario.Baseline {
+			tried[second]++
+		}
+		if q.Scheduled >= s.WarmupS.Duration() {
+			endings[q.Reason]++
+			counted++
+		}
+	})
+	for i, n := range requests {
+		tried[i] = 100 * tried[i] / max(n, 1)
+	}
+	usual := slices.Sorted(slices.Values(tried))[len(tried)/2]
+	var b strings.Builder
+	fmt.Fprintf(&b, " start=%d", 1+slices.IndexFunc(tried, func(percent int) bool { return 10*percent >= 9*usual }))
+	for _, name := range slices.Sorted(maps.Keys(endings)) {
+		if share := endings[name] / counted; share >= 0.005 {
+			fmt.Fprintf(&b, " %s:%.2f", name, share)
+		}
+	}
+	fmt.Fprintf(&b, "\n  %v", tried)
+	return b.String(), err
+}

@@ -1,0 +1,109 @@
+package harm
+
+import (
+	"fmt"
+	"math"
+)
+
+// believe moves the odds, by the slice's evidence and by its symptoms.
+func (t *Trial) believe() {
+	grew, trust := t.work.grew(), min(t.symptoms, 1)
+	var some, drains bool
+	var trouble float64
+	for _, s := range t.signals {
+		p := &priors[s.kind]
+		if rise, slow := s.observe(&t.work); rise > 0 {
+			shares := p.symptomShapes
+			if slow && rise > lastingFrom {
+				shares = lastingShapes
+			}
+			s.stake(&t.work, trust*p.symptom, rise, shares)
+			some = true
+		}
+		if grew {
+			s.stake(&t.work, p.growth, 0, p.shapes)
+		}
+		if over := s.watch.trouble(); over > 0 && s.kind != loss && s.unheard < second && t.cfg.Breaker {
+			trouble, drains, s.troubled = max(trouble, over), drains || s.watch.drains(), true
+		}
+	}
+	if t.symptoms = min(t.symptoms+1/symptomEvery, mostSymptoms); some {
+		t.symptoms -= min(t.symptoms, 1) / 2
+	}
+	cleared := t.breaker.advance(trouble, drains)
+	for _, s := range t.signals {
+		if s.troubled && cleared > 0 {
+			s.stake(&t.work, trust*clearedStake, cleared, clearedShapes)
+		}
+		s.troubled = s.troubled && t.breaker.open
+	}
+}
+
+// judge convicts, or lets levels grow. It reports whether it convicted.
+func (t *Trial) judge() bool {
+	t.worst = suspicion{}
+	blame := make([]float64, len(t.work.plans))
+	for _, s := range t.signals {
+		suspect := s.suspicion(&t.work)
+		if s.bet.worth >= 1 && suspect.chance >= sure {
+			t.convict(s, suspect)
+			return true
+		}
+		if s.unheard >= 5*second {
+			continue
+		}
+		for i, guilt := range suspect.guilt {
+			blame[i] = max(blame[i], guilt*suspect.chance)
+		}
+		if suspect.most() > t.worst.most() {
+			t.worst = suspect
+		}
+	}
+	pace := 1.0
+	for _, s := range t.signals {
+		if s.kind == loss { // On a shared machine, harm may take seconds to show.
+			pace = min(pace, max(calmLoss/(s.watch.usual+1e-9), slowestPace))
+		}
+	}
+	for i, p := range t.work.plans {
+		var doubt float64
+		if t.worst.guilt != nil && !t.broke {
+			doubt = t.worst.most() * t.worst.guilt[i]
+		}
+		if doubt > retreatFrom || t.breaker.open {
+			p.retreat()
+		}
+		p.grow(pace, doubt > growUnder || p.Strikes > 0 && blame[i] > regrowUnder)
+	}
+	return false
+}
+
+func (t *Trial) convict(s *signal, suspect suspicion) {
+	var what string
+	switch s.kind {
+	case body:
+		what = fmt.Sprintf("%s was %.0f%% slower", s.name, 100*math.Expm1(suspect.size))
+	case tail:
+		what = fmt.Sprintf("the slowest requests of %s were %.0f%% slower", s.name, 100*math.Expm1(suspect.size))
+	case loss:
+		what = fmt.Sprintf("%s rose by %.1f%%", s.name, 100*lossUnit*suspect.size)
+	}
+	evidence := fmt.Sprintf("In %d turns chosen by a coin, %s with this work than without, at odds of %.0f to 1 against chance.", s.bet.tosses, what, s.bet.gain)
+	share := min(max(harmless/suspect.size, deepestCut), mildestCut)
+	for i, p := range t.work.plans {
+		// Gross harm is convicted in a few tosses, which are too few to clear a plan that uses baseline's hosts.
+		switch guilt, hasty := suspect.guilt[i], suspect.size > gross && !p.apart; {
+		case guilt > likelyGuilt && !p.apart || guilt > sure || hasty:
+			p.convict(share, 1, evidence)
+		case guilt > leastGuilt:
+			p.convict(share, briefly, evidence)
+		}
+	}
+	t.verdicts, t.tired, t.hold = t.verdicts+1, 0, 1
+	s.bet.worth--
+	for _, s := range t.signals {
+		t.purse, s.watch.known = min(t.purse+s.bet.worth, mostPurse), s.watch.usual
+	}
+	t.forfeit()
+	t.work.measure()
+}

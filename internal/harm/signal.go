@@ -1,0 +1,178 @@
+package harm
+
+import (
+	"math"
+	"slices"
+)
+
+type kind uint8
+
+const (
+	body kind = iota
+	tail
+	loss
+)
+
+// A signal is one thing that extra work may make worse, with what is believed and what is proven of that.
+type signal struct {
+	name string
+	kind kind
+	// requests is the usual number in a slice, and unheard the slices since it last had any.
+	requests, unheard float64
+	// answered is the usual level of the requests that do not fail.
+	answered float64
+	now      observation
+
+	seen     float64
+	forecast forecast
+	load     load
+	// troubled says that it has held the breaker open.
+	troubled bool
+	watch    watch
+
+	// odds are those of each size of effect of each exposure, against no harm at all.
+	odds       odds
+	usualSizes [len(sizes)]float64
+	bet        bet
+}
+
+func newSignal(name string, k kind) *signal {
+	s := &signal{name: name, kind: k, usualSizes: sizesAround(priors[k].size, priors[k].sizeSigma), forecast: &latencyForecast{scale: 0.15}}
+	if k == loss {
+		s.forecast = &lossForecast{}
+	}
+	return s
+}
+
+// restart forgets what was believed, as for other plans. The signal's past is put down to their present exposures.
+func (s *signal) restart(w *work) {
+	s.odds, s.bet = make(odds, len(w.exposures)), bet{}
+	s.forecast.restart(w.exposures)
+	s.stake(w, priors[s.kind].start, 0, priors[s.kind].shapes)
+}
+
+func (s *signal) total() float64 {
+	total := 1.0
+	for i := range s.odds {
+		for _, o := range s.odds[i] {
+			total += o
+		}
+	}
+	return total
+}
+
+// stake moves a chance from all that is believed to new harm. If rise is not zero, that is to effects which would be of about that size now.
+func (s *signal) stake(w *work, chance, rise float64, shares byShape) {
+	weights, added := s.usualSizes, s.total()*chance/(1-chance)
+	for i, set := range w.sets {
+		if rise > 0 {
+			weights = sizesAround(1.3*min(rise, 1.5)/max(set.steady, leastLevel), 0.5)
+		}
+		for lag, share := range shares {
+			for k, weight := range weights {
+				s.odds[i*len(shapes)+lag][k] += added * set.prior * share * weight
+			}
+		}
+	}
+}
+
+// sizesAround returns lognormal weights that add up to 1.
+func sizesAround(middle, sigma float64) (weights [len(sizes)]float64) {
+	var sum float64
+	for k, size := range sizes {
+		d := math.Log(size/middle) / sigma
+		weights[k] = math.Exp(-d*d/2) + 1e-9
+		sum += weights[k]
+	}
+	for k := range weights {
+		weights[k] /= sum
+	}
+	return weights
+}
+
+// observe takes a slice. It returns the size of a new symptom, or zero, and whether that came on slowly.
+func (s *signal) observe(w *work) (rise float64, slow bool) {
+	if s.now.noise == 0 {
+		s.unheard++
+		return 0, false
+	}
+	s.unheard = 0
+	total, effects := s.total(), make([]float64, len(s.odds))
+	for i := range s.odds {
+		for k, o := range s.odds[i] {
+			effects[i] += o / total * sizes[k]
+		}
+	}
+	s.seen++
+	scale := s.forecast.noticeable(0)
+	if s.watch.note(s.now.level); s.watch.trouble() == 0 { // Trouble would pass for noise, in which nothing can be tested.
+		s.forecast.learn(s.now, w.exposures, effects)
+	}
+	s.forecast.weigh(s.odds, s.now, w.exposures)
+	s.forget(w)
+
+	if !w.running() {
+		return 0, false
+	}
+	rise, view := s.watch.observe(s.now.level, scale, priors[s.kind].sigmas)
+	if rise > 0 && view == 0 {
+		s.forecast.rebase()
+	}
+	return rise, view == len(viewSpans)-1
+}
+
+// forget lets harm pass, begin, or change its size.
+func (s *signal) forget(w *work) {
+	passed := (s.total() - 1) / passes
+	for i, old := range s.odds {
+		for k, o := range old {
+			s.odds[i][k] = (o*(1-1/passes) + 0.003*(old[max(k-1, 0)]+old[min(k+1, len(sizes)-1)]-2*o)) / (1 + passed)
+		}
+	}
+	s.stake(w, 1/onset, 0, priors[s.kind].shapes)
+}
+
+// suspicion is what is believed of one signal, for plans at their present levels.
+type suspicion struct {
+	// chance is that of a harmful effect, and size its mean if there is one.
+	chance, size float64
+	// noise is the effect that a slice would just show.
+	noise float64
+	// doubt is the part of that chance that turns of each length could settle. It leaves out what is too small or too slow to show in them.
+	doubt [len(tests)]float64
+	// guilt is the chance that each plan has a part in it, if there is one.
+	guilt []float64
+}
+
+func (s *signal) suspicion(w *work) suspicion {
+	all, total := suspicion{guilt: make([]float64, len(w.plans))}, s.total()
+	for i := range s.odds {
+		set, lag := &w.sets[i/len(shapes)], i%len(shapes)
+		var chance float64
+		for k, o := range s.odds[i] {
+			if effect := sizes[k] * set.steady; effect > harmful {
+				chance, all.size = chance+o/total, all.size+o/total*effect
+				noise := s.forecast.noticeable(w.exposures[i] * sizes[k])
+				all.noise += o / total * noise
+				for l, test := range tests {
+					shown := effect * shows(shapes[lag].lag, test.length) / noise
+					all.doubt[l] += o / total * min(shown*shown, 1)
+				}
+			}
+		}
+		all.chance += chance
+		for _, plan := range set.plans {
+			all.guilt[plan] += chance
+		}
+	}
+	all.size, all.noise = ratio(all.size, all.chance), ratio(all.noise, all.chance)
+	for i := range all.guilt {
+		all.guilt[i] = ratio(all.guilt[i], all.chance)
+	}
+	return all
+}
+
+// shows is the part of an effect with some lag that one turn makes or undoes, on average.
+func shows(lag, length float64) float64 { return (length + 1) / (length + 1 + 2*lag) }
+
+func (s *suspicion) most() float64 { return slices.Max(s.doubt[:]) }
