@@ -25,8 +25,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/value/token"
 )
 
-// A reply may leave suiteGrace after suiteCutoff, for a busy machine's sake. A client that waited for a frozen agent would take far longer.
-const suiteCutoff, suiteGrace = 300 * time.Millisecond, 300 * time.Millisecond
+const suiteCutoff = 300 * time.Millisecond
 
 // scripts has the ending that each script must come to, and its value if it is enhanced. U stands for the user.
 var scripts = map[string]struct{ reason, value string }{
@@ -58,6 +57,7 @@ func suiteConfig() string {
 // suite is a cluster, and the clients that are tested on it at the same time.
 type suite struct {
 	*testing.T
+	grace         time.Duration // how long after suiteCutoff a reply may leave
 	at            serverAddrs
 	drivers       map[string]driver
 	users, tokens atomic.Int64
@@ -80,7 +80,7 @@ func (s *suite) ask(client, script, kind string) driven {
 	case got.label == "enhanced" && got.plan == script:
 		right = []string{scripts[script].value}
 	}
-	if !slices.Contains(right, got.value) || (got.label == "enhanced") != (got.reason == "enhanced") || got.took > suiteCutoff+suiteGrace {
+	if !slices.Contains(right, got.value) || (got.label == "enhanced") != (got.reason == "enhanced") || got.took > suiteCutoff+s.grace {
 		s.Errorf("%s, %s: %+v", client, script, got)
 	}
 	if e := got.why; got.label == "enhanced" && (got.version != "v7" || !strings.HasPrefix(e.Hosts, "127.0.0.1:") || script == "shards" && strings.Count(e.Hosts, ",") != 1 ||
@@ -195,7 +195,17 @@ func (s *suite) awaitRecords() {
 // TestEveryClientConforms is the conformance suite. A new client needs only a driver: see programDriver.
 func TestEveryClientConforms(t *testing.T) {
 	slowtest.Alone(t)
-	s, agentAddr := &suite{T: t, at: serverAddrs{Server: freeAddr(), Relay: freeAddr()}}, freeAddr()
+	// A client that waited for a frozen agent, or for a plan that never ends, would take for ever.
+	conform(t, 10*time.Second)
+}
+
+func TestEveryClientKeepsItsCutoff(t *testing.T) {
+	slowtest.RealTime(t)
+	conform(t, 300*time.Millisecond)
+}
+
+func conform(t *testing.T, grace time.Duration) {
+	s, agentAddr := &suite{T: t, grace: grace, at: serverAddrs{Server: freeAddr(), Relay: freeAddr()}}, freeAddr()
 	serverArgs := []string{"server", "--role", "controller,ledger", "--bootstrap", "--config", writeFile(t, "ebb.yaml", suiteConfig()), "--data", t.TempDir(),
 		"--listen", s.at.Server, "--http", freeAddr()}
 	server := spawnEbb(t, serverArgs...)

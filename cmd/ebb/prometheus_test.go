@@ -128,8 +128,13 @@ scrape_configs:
 		}
 		return code == http.StatusOK
 	})
-	for _, target := range targets {
-		_, page := fetch(webClient(viewer, viewer), http.MethodGet, "https://"+target+"/metrics", nil)
+	for i, target := range targets {
+		var page string
+		eventually(t, "a page of metrics, and the controller's while it leads", func() bool {
+			var code int
+			code, page = fetch(webClient(viewer, viewer), http.MethodGet, "https://"+target+"/metrics", nil)
+			return code == http.StatusOK && (i > 0 || strings.Contains(page, "ebb_coverage_ratio"))
+		})
 		pages = append(pages, page)
 		if code, _ := fetch(webClient(viewer, server), http.MethodGet, "https://"+target+"/metrics", nil); code != http.StatusForbidden {
 			t.Errorf("%s shows its metrics without the role viewer: %d", target, code)
