@@ -61,7 +61,7 @@ def main() -> None:
             ("started again", fleet.start_twins),
             ("steady", lambda: None),
         ]
-        length = f"{PHASE_SECONDS * len(phases)}s"
+        length = PHASE_SECONDS * len(phases)
         load = fleet.start(
             "load",
             fleet.front_core,
@@ -71,7 +71,7 @@ def main() -> None:
             120,
             "--turns",
             1000,
-            "--for",
+            "--seconds",
             length,
             "--out",
             out / "requests",

@@ -11,6 +11,8 @@ const (
 	harmShare, harmSlack = 0.02, 25 * time.Millisecond
 	// The promise is about requests. Where they take longer than this host's slowest calls, the share is that many times more, up to mostLeeway.
 	mostLeeway = 5
+	// Baseline counts as busy for at least one part in leastBusy of a core, or the waits of an idle one's housekeeping would add up.
+	leastBusy = 10
 	// A wait of under longWait may have been that of an idle core waking.
 	longWait = 500 * time.Microsecond
 	// A copy that is still loading is only paused, for loadPause.
@@ -59,6 +61,7 @@ type guard struct {
 	// excess is the harm beyond its share, since that was last none.
 	excess            time.Duration
 	unasked, spinning time.Duration
+	loading           bool
 
 	// window is how much time jobs have left as they start, which is less than their requests' p99.
 	window time.Duration
@@ -70,6 +73,9 @@ type guard struct {
 
 func (g *guard) given(left time.Duration) {
 	const jobs = 16
+	if g.window == 0 {
+		g.window = left
+	}
 	g.window += (max(left, 0) - g.window) / jobs
 }
 
@@ -79,7 +85,10 @@ func (g *guard) observe(now mono.Time, iv interval, tail time.Duration) {
 		return
 	}
 	leeway := min(max(float64(g.window)/float64(max(tail, 1)), 1), mostLeeway)
-	g.excess = max(g.excess+iv.harm()-time.Duration(leeway*harmShare*float64(iv.baseline)), 0)
+	if g.loading && !iv.loading {
+		g.excess = 0
+	}
+	g.loading, g.excess = iv.loading, max(g.excess+iv.harm()-time.Duration(leeway*harmShare*float64(max(iv.baseline, iv.span/leastBusy))), 0)
 	if iv.unasked {
 		g.unasked, g.spinning = g.unasked+iv.span, g.spinning+iv.copy
 	}

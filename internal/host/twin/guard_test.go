@@ -38,6 +38,7 @@ func TestTheGuardTellsAProtectedBaselineFromOneThatIsNot(t *testing.T) {
 		"they do for a tenth of baseline":  {[]interval{takingTurns, takingTurns, baselineAlone}, Harmful},
 		"the sidecar alone takes that":     {[]interval{{span: 10 * ms, baseline: 9 * ms, sidecar: ms, waiting: [2]int{1, 1}}}, Harmful},
 		"the copy keeps whole ticks":       {[]interval{{span: 8 * ms, baseline: 4 * ms, copy: 4 * ms, lost: 4 * ms}, baselineAlone}, Harmful},
+		"an idle baseline waits seldom":    {[]interval{{span: time.Second, copy: time.Second, lost: ms}}, ""},
 		"a neighbor does":                  {[]interval{{span: 8 * ms, baseline: 4 * ms, lost: 4 * ms}, copyAlone}, ""},
 		"the copy computes with no call":   {[]interval{{span: ms, copy: ms, unasked: true}}, Spinning},
 		"it collects garbage now and then": {[]interval{{span: 5 * ms, copy: 5 * ms, unasked: true}, {span: 50 * ms, unasked: true}}, ""},
