@@ -70,7 +70,7 @@ def main() -> None:
             "--rate",
             120,
             "--turns",
-            1000,
+            999,
             "--seconds",
             length,
             "--out",
