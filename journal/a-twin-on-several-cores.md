@@ -12,7 +12,16 @@ The targets, at 60% load, were 40% of the spare CPU in served replies on one cor
 
 All figures are from a quiet VM of 32 cores, with six set-ups side by side, on a 7.3 kernel that is not a stock one. **Each is one run of 24 to 40 s. A p99 ratio is good to about ±0.05 on one core and ±0.08 on four.** In the third race 1 to 5% of the time was stolen, which made the governor hold back, so compare its rows only with each other.
 
-RESULTS
+## Where it stands
+
+| Target | Result | What stands in the way |
+|---|---|---|
+| One core: 40%, p99 within 1.05 | 30%, 0.98 | Measured with 3% stolen. A ninth of requests are still late, since the dispatcher learns of baseline only by silence. |
+| Four cores: 25% | 24%, or 31% in its own cgroup, if plans have 18 ms. 2 to 6% if they have 6 ms, where the gate has 14 to 23%. | The copy's threads wait behind baseline's. |
+| `practice/unmodified`: 0.48 | 0.414, simulated, with deep coverage of 4% against 6% | The cost of a call, and lateness |
+| The real service: 1.5 times the timeout's gain | Not measured | |
+
+`bench/twin/drill.py` kills and hangs the copies and the sidecars beside the FAISS and LightGBM hosts. None of 13,680 requests failed or was wrong. But that ran on the shared machine, with over a third of the time stolen and other tests on its cores, so the twins held back as `harmful` and **no deeper list was served**.
 
 ## The race on four cores
 
