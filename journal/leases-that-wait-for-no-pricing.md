@@ -56,6 +56,17 @@ The tester priced on three cores. The tests now have one, as every bubble does, 
 On one core, going first was not enough by itself: the quick service had no lease for 7.5 s in 12 (0.3 s beside turns of 30 ms), since all that are not yet known to be slow go first too. With overdue turns it never lacks one.
 
 Overdue turns have a cost that virtual time cannot show. If most services become slow in the same second, their turns all run together once, and renewals and Raft share the cores with them until they end. Afterwards they are known to be dear, and wait.
+So I made the turns compute, on real time, with the relay, gate and client in the leader's process on four threads. The machine was crowded, with over 40% of its time stolen in the pair that was measured.
+
+| Slow turns | Overdue turns | No lease, in the first and second 12 s | No enhanced reply |
+|---|---|---|---|
+| 149 of 90 ms | Without | 5.1 s, 0 | 7.1 s, 1.4 s |
+| 149 of 90 ms | With, the next run | 1.4 s, 0 | 8.7 s, 1.4 s |
+| 149 of 90 ms | With, an earlier run | 4.3 s, 0 | 7.7 s, 9.9 s |
+| 100 of 300 ms | With | 3.7 s, 0.1 s | 7.7 s, 9.9 s |
+| 149 of 90 ms | With, free to use 14 cores | 0, 0 | 2.1 s, 0 |
+
+So the onset is a known issue: `EBB_TEST_SWEEPS=1 EBB_TEST_REAL_TIME=1 go test ./internal/e2e -v -run FillTheCores`. The cure would be turns that can be paused, since Go gives goroutines no priorities.
 
 ## Not done
 

@@ -2,7 +2,9 @@ package e2e_test
 
 import (
 	"context"
+	"crypto/sha256"
 	"fmt"
+	"runtime"
 	"strconv"
 	"strings"
 	"sync"
@@ -15,6 +17,7 @@ import (
 	"github.com/lanternfeed/ebb"
 	"github.com/lanternfeed/ebb/gate"
 	"github.com/lanternfeed/ebb/internal/base/bubble"
+	"github.com/lanternfeed/ebb/internal/base/knownbug"
 	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/ops/admin"
 	"github.com/lanternfeed/ebb/internal/ops/server"
@@ -28,9 +31,9 @@ type manyServices struct {
 	op     *admin.Client
 	gate   *gate.Gate
 	client *ebb.Client
-	// Each turn of team-1 to team-SLOW takes delay.
-	slow, delay       atomic.Int64
-	enhanced, stopped atomic.Int64
+	// Each turn of team-1 to team-SLOW takes delay, and first computes that many hashes.
+	slow, delay, hashes atomic.Int64
+	enhanced, stopped   atomic.Int64
 }
 
 func startManyServices(t *testing.T, n int) *manyServices {
@@ -43,6 +46,9 @@ func startManyServices(t *testing.T, n int) *manyServices {
 		Controller: true, Relay: true, Bootstrap: true, DataDir: t.TempDir(), InitialConfig: []byte(c.config), Logger: silent,
 		BeforeTurn: func(service string) {
 			if i, _ := strconv.ParseInt(strings.TrimPrefix(service, "team-"), 10, 64); i >= 1 && i <= c.slow.Load() {
+				for n := c.hashes.Load(); n > 0 && t.Context().Err() == nil; n-- {
+					hash()
+				}
 				select {
 				case <-time.After(time.Duration(c.delay.Load())):
 				case <-t.Context().Done():
@@ -88,8 +94,17 @@ func (c *manyServices) slowDown(services int, by time.Duration) {
 	c.slow.Store(int64(services))
 }
 
+func hash() { sha256.Sum256(make([]byte, 32<<10)) }
+
 // watch fails if the quick service goes without a lease, or without extra work for over a second.
 func (c *manyServices) watch(d time.Duration) {
+	c.Helper()
+	if c.suffers(d) {
+		c.Fail()
+	}
+}
+
+func (c *manyServices) suffers(d time.Duration) bool {
 	c.Helper()
 	const step = 100 * time.Millisecond
 	var lapsed, idle time.Duration
@@ -102,9 +117,8 @@ func (c *manyServices) watch(d time.Duration) {
 			idle += step
 		}
 	}
-	if c.Logf("in %v the quick service had no lease for %v, and no enhanced reply for %v", d, lapsed, idle); lapsed > 0 || idle > time.Second {
-		c.Fail()
-	}
+	c.Logf("in %v the quick service had no lease for %v, and no enhanced reply for %v", d, lapsed, idle)
+	return lapsed > 0 || idle > time.Second
 }
 
 // The first case of each test is its control.
@@ -121,6 +135,21 @@ func TestAQuickServiceKeepsItsLeaseBesideManyDearOnes(t *testing.T) {
 			c.watch(12 * time.Second)
 		})
 	}
+}
+
+// Virtual time cannot show this, since computing takes none there.
+func TestAQuickServiceIsUnharmedWhenAllOthersFillTheCoresAtOnce(t *testing.T) {
+	slowtest.RealTime(t)
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4))
+	var hashes int64
+	for began := time.Now(); time.Since(began) < 90*time.Millisecond; hashes++ {
+		hash()
+	}
+	c := startManyServices(t, 150)
+	c.hashes.Store(hashes)
+	c.slowDown(149, 0)
+	atFirst, later := c.suffers(12*time.Second), c.suffers(12*time.Second)
+	knownbug.MayShow(t, atFirst || later, "the quick service lost its lease or its extra work")
 }
 
 func TestAQuickServiceKeepsItsLeaseWhenHungOnesAreStartedAfresh(t *testing.T) {
