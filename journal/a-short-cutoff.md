@@ -24,6 +24,25 @@ These ran on a 32-core AMD EPYC VM that ran nothing else, six fleets at once, wi
 | Timeout `1/0.4/1.6` | 0.167, 0.122, 0.121 | 11.6 | 0.7 to 25% | 6 of 9 |
 | Timeout `1.15/0.4/1.8` | 0.192, 0.170, 0.161 | 13.4 | 0.6 to 28% | 7 of 9 |
 
+The shipped code then ran on new seeds, with `--seconds 50`. In its third runs about 1% of time was stolen.
+
+| Seeds 201 to 203 | Gain | Over the limit | Windows broken |
+|---|---|---|---|
+| Tight: b21539d9 | 0.006, 0.004, 0.008 | 0.7% | 0 of 15 |
+| Tight: now, twice each | 0.041, 0.048; 0.034, 0.031; 0.024, 0.028 | 0.5 to 0.9% | **1 of 30** |
+| Tight: timeout `0.8/0.35/0.9` | 0.074, 0.099, 0.083 | 0.4 to 1.0% | 3 of 15 |
+| Tight: timeout `0.9/0.3/0.9` | 0.104, 0.111, 0.130 | 0.5 to 0.8% | 3 of 15 |
+| Tight: timeout `0.9/0.4/1.4` | 0.130, 0.114, 0.104 | 0.4 to 1.5% | 6 of 15 |
+| Tight: timeout `1/0.3/1` | 0.124, 0.148, 0.156 | 0.8 to 4.2% | 4 of 15 |
+| Roomy: b21539d9, `ebb-idle` | 0.194, 0.219, 0.214 | 0.5 to 0.6% | 0 of 15 |
+| Roomy: now, `ebb-idle` | 0.211, 0.209, **0.150** | 0.5 to 0.6% | 0 of 15 |
+| Roomy: now, `ebb` | 0.179, 0.181, 0.172 | 0.5 to 0.6% | 0 of 15 |
+| Roomy: timeout `0.9/0.6/2` | 0.262, 0.270, 0.266 | 0.5 to 0.6% | 0 of 15 |
+| Roomy: timeout `1/0.7/2.5` | 0.263, 0.284, 0.282 | 0.6% | 0 of 15 |
+
+In the tight set-up Ebb went from 0.05 to **0.30** times the gain of `0.9/0.3/0.9`. That is the best setting that kept p99 over each whole run, though not in every window. The broken window of Ebb's was not traced, and the halves' windows are 5 s apart, so chance can break one.
+The roomy set-up **gained nothing on these seeds**, where seeds 101 to 103 had given 0.234 against 0.210. In the run of 0.150 the governor throttled 30% of requests. In that of 0.209 Ebb gave `deep` 70% of them, and left the replica nearly idle.
+
 ## Each change alone
 
 The shared machine lost up to 36% of its time, so changes were chosen on a model: the real server, gates and client on virtual time, with sleeps in place of the hosts, a p99 of 15.5 ms, and three seeds. It was not kept. Its gain was 0.077, at a cutoff of 10.4 ms.
@@ -46,7 +65,7 @@ With all that was kept, no window broke when the model's baseline became 30% or 
 
 - **Late plans.** One late plan took a fifth off the next cutoff, until a plan was served. That was made for clients of 18 requests/s. At 120, with a plan that barely fits, it is a trap: nothing fits the shorter cutoff, so nothing is served.
 - **The least window.** Windows of 600 requests have p99s from 0.8 to 1.3 of the true one, and the cutoff came from the least. Raising that in the shared estimate also lengthened quiet periods, which a test caught, so only the cutoff is raised.
-- **The timer.** An idle Go process sleeps in whole milliseconds, so the leader takes one off. A kernel timer brings the median lateness from 0.75 ms to 0.08 (`go test ./internal/base/alarm -bench .`, on the busy machine). It costs two system calls for each held reply, so only cutoffs under 15 ms get it, and take back 0.8 ms. The latest that a reply leaves is unchanged.
+- **The timer.** An idle Go process sleeps in whole milliseconds, so the leader takes one off. A kernel timer brings the median lateness from 0.62 ms to 0.06, and p90 from 1.02 to 0.09 (`go test ./internal/base/alarm -bench .`). It costs two system calls for each held reply, so only cutoffs under 15 ms get it, and take back 0.8 ms. The latest that a reply leaves is unchanged.
 
 ## What stands in the way
 
@@ -60,4 +79,4 @@ With all that was kept, no window broke when the model's baseline became 30% or 
 Ebb's own strengths count for nothing in this set-up: replicas are not scarce, there is one plan, and nothing fails. To gain 1.25 times as much as a timeout, it would need a longer cutoff than the timeout's, which is already the longest that keeps p99.
 Two ideas are left. A plan that splits a large user between both replicas would fit more, with or without Ebb. A client could also send a call straight to an idle replica, on a standing grant.
 
-In the roomy set-up the timeout always prefers `heavy`, which is known to be the better plan. Ebb must find that out, and in a minute it gives `deep` a quarter to two fifths of the requests and holds out 8%.
+In the roomy set-up the timeout always prefers `heavy`, which is known to be the better plan. Ebb must find that out, and in a minute it gives `deep` a quarter to two thirds of the requests and holds out 8%.

@@ -57,7 +57,7 @@ Lanternfeed's costs are exactly proportional, so nothing should change there. `e
 
 Chance moves these by about 0.01. Waiting for the host's word matters where times vary: with two modes, the next call was sent to a host that was still in a slow one, and 87% were served in place of 100%.
 
-**On the real service the model alone gained little**: nothing in the tight set-up on a quiet machine, and 0.223 against 0.210 in the roomy one. [The cutoff](a-short-cutoff.md) was the larger limit.
+**On the real service the model alone gained little**: nothing in the tight set-up on a quiet machine, and 0.223 against 0.210 in the roomy one, which is within chance. [The cutoff](a-short-cutoff.md) was the larger limit.
 
 ## What failed, and wrong guesses
 

@@ -13,7 +13,7 @@ A burst was refused once its queue passed that wait, though the hosts would be i
 | Bounded while the pool is over 85% used | 0.632 | 0.536 | 0.612 | 0.744 |
 
 Those differences are within chance, as is the median's. The last was chosen because it keeps the rule by construction: if the bound leaves hosts idle, the pool is no longer full, and the bound goes.
-Bursts of 16 calls of 20 ms, for two replicas and a cutoff of 200 ms, now all run (`TestABurstThatHasTimeWaitsForHostsThatWouldOtherwiseBeIdle`). On the roomy real service, this and the cutoff's changes together took the gain from 0.223 to 0.234.
+Bursts of 16 calls of 20 ms, for two replicas and a cutoff of 200 ms, now all run (`TestABurstThatHasTimeWaitsForHostsThatWouldOtherwiseBeIdle`). On the roomy real service, this and the cutoff's changes together took the gain from 0.223 to 0.234, which later seeds did not confirm.
 
 My first version also stopped a stage from moving to its other pool when its patience ran out, which a test caught. It still moves then. A step that would be rescued does not wait on, since a rescue takes a replica from another plan.
 Replica advice still assumes the bound, so it is a little high for bursts.

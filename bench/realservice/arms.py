@@ -62,7 +62,7 @@ SET_UPS = {
         replicas=2,
         side_call="0ms",
         arms={
-            "timeout": Arm(False, heavy_only, "0.8/0.35/1.2"),
+            "timeout": Arm(False, heavy_only, "0.9/0.3/0.9"),
             "ebb": Arm(True, heavy_only),
         },
     ),
@@ -71,7 +71,7 @@ SET_UPS = {
         replicas=1,
         side_call="20ms",
         arms={
-            "timeout": Arm(False, deep_in_baselines_processes, "0.9/0.6/2"),
+            "timeout": Arm(False, deep_in_baselines_processes, "1/0.7/2.5"),
             "timeout-idle": Arm(False, deep_in_idle_copies, "0.9/0.6/2"),
             "ebb": Arm(True, proxies_before_baseline),
             "ebb-idle": Arm(True, proxies_before_idle_copies),
