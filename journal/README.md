@@ -3,6 +3,18 @@
 One file for each design decision: the problem, what was tried, and what failed. Older entries may describe mechanisms that have since been replaced.
 [bugs/](bugs) has a file for each bug. The authors, testers and reviewers are models.
 
+## The newest decisions
+
+- [Learning what a call costs](learning-costs.md), [waiting and idle hosts](waiting-and-idle-hosts.md), and [why a timeout still wins on a real service](a-short-cutoff.md)
+- [Does stolen time follow work?](does-stolen-time-follow-work.md), and [only a coin convicts](only-a-coin-convicts.md)
+- [The gate on one core](the-gate-on-one-core.md), and [a twin on several cores](a-twin-on-several-cores.md)
+- [Leases that wait for no pricing](leases-that-wait-for-no-pricing.md), [a cheaper solver](a-cheaper-solver.md), [150 large services](150-large-services.md) and [new replicas at once](new-replicas-at-once.md)
+- [Room for held replies](room-for-held-replies.md), [callers that leave](callers-that-leave.md), and [a client with little to do](a-client-with-little-to-do.md)
+- [The handle decides](the-handle-decides.md) how a store's call is treated
+- [The proxy never holds baseline](proxy-never-holds.md), [limits of the front](limits-of-the-front.md), and [a gate is told its interceptors](a-gate-is-told-its-interceptors.md)
+- [Shared VMs in the lab](shared-vms-in-the-lab.md), [where the harvest goes](where-the-harvest-goes.md), and [the simulator's costs](the-simulators-costs.md)
+- [Tests on virtual time, and a quicker CI](ci-on-virtual-time.md)
+
 ## Policy and safeguards
 
 - [One governor in place of five guards](one-governor.md)

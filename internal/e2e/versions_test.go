@@ -13,6 +13,7 @@ import (
 
 	"github.com/lanternfeed/ebb"
 	"github.com/lanternfeed/ebb/gate"
+	"github.com/lanternfeed/ebb/internal/base/bubble"
 	"github.com/lanternfeed/ebb/internal/base/extra"
 	"github.com/lanternfeed/ebb/internal/base/served"
 	"github.com/lanternfeed/ebb/internal/client/script"
@@ -57,75 +58,78 @@ func (s *tiers) forwardToRank(ctx context.Context) ([]byte, error) {
 }
 
 func TestAReplyComesFromOneVersionDuringARollOut(t *testing.T) {
-	t.Parallel()
-	s := startRollOut(t)
-	type call = func(context.Context) ([]byte, error)
-	direct := func(ctx context.Context) ([]byte, error) {
-		return invoke(ctx, ebb.Stage(ctx, "rank").Invoke, "/t/Version", nil)
-	}
-	throughStore := func(ctx context.Context) ([]byte, error) {
-		return invoke(ctx, ebb.Stage(ctx, "store").Invoke, "/t/Forward", nil)
-	}
-	chained := func(ctx context.Context) ([]byte, error) {
-		var in, stored, ranked wrapperspb.BytesValue
-		err := ebb.Chain(ctx, ebb.Step{Stage: "store", Method: "/t/Version", In: &in, Out: &stored}, ebb.Step{Stage: "rank", Method: "/t/Version", In: &in, Out: &ranked})
-		return ranked.Value, err
-	}
-	seen := map[string]bool{}
-	for name, test := range map[string]struct {
-		rounds         [][]call // The calls of a round run at once.
-		prefix, suffix string
-	}{
-		"parallel calls":           {rounds: [][]call{{direct, direct, direct, direct}, {direct}}},
-		"parallel chains":          {rounds: [][]call{{chained, chained, chained}}, prefix: "rank=", suffix: "+store=f1"},
-		"forwarded by gates":       {rounds: [][]call{{throughStore, throughStore, throughStore}}, prefix: "rank=", suffix: "+store=f1"},
-		"forwarded by the plan":    {rounds: [][]call{{s.forwardToRank, s.forwardToRank, s.forwardToRank}}},
-		"forwarded after a direct": {rounds: [][]call{{direct}, {throughStore, s.forwardToRank}}, prefix: "rank=", suffix: "+store=f1"},
-		"direct after a forwarded": {rounds: [][]call{{throughStore}, {direct, direct}}, prefix: "rank=", suffix: "+store=f1"},
-	} {
-		plan := func(ctx context.Context) (answers string, _ error) {
-			var mu sync.Mutex
-			for _, round := range test.rounds {
-				var calls sync.WaitGroup
-				for _, call := range round {
-					calls.Go(func() {
-						version, _ := call(ctx) // An error fails the plan anyway.
-						mu.Lock()
-						defer mu.Unlock()
-						answers += string(version)
-					})
+	bubble.Test(t, func(t *testing.T) {
+		s := startRollOut(t)
+		type call = func(context.Context) ([]byte, error)
+		direct := func(ctx context.Context) ([]byte, error) {
+			return invoke(ctx, ebb.Stage(ctx, "rank").Invoke, "/t/Version", nil)
+		}
+		throughStore := func(ctx context.Context) ([]byte, error) {
+			return invoke(ctx, ebb.Stage(ctx, "store").Invoke, "/t/Forward", nil)
+		}
+		chained := func(ctx context.Context) ([]byte, error) {
+			var in, stored, ranked wrapperspb.BytesValue
+			err := ebb.Chain(ctx, ebb.Step{Stage: "store", Method: "/t/Version", In: &in, Out: &stored}, ebb.Step{Stage: "rank", Method: "/t/Version", In: &in, Out: &ranked})
+			return ranked.Value, err
+		}
+		seen := map[string]bool{}
+		for name, test := range map[string]struct {
+			rounds         [][]call // The calls of a round run at once.
+			prefix, suffix string
+		}{
+			"parallel calls":           {rounds: [][]call{{direct, direct, direct, direct}, {direct}}},
+			"parallel chains":          {rounds: [][]call{{chained, chained, chained}}, prefix: "rank=", suffix: "+store=f1"},
+			"forwarded by gates":       {rounds: [][]call{{throughStore, throughStore, throughStore}}, prefix: "rank=", suffix: "+store=f1"},
+			"forwarded by the plan":    {rounds: [][]call{{s.forwardToRank, s.forwardToRank, s.forwardToRank}}},
+			"forwarded after a direct": {rounds: [][]call{{direct}, {throughStore, s.forwardToRank}}, prefix: "rank=", suffix: "+store=f1"},
+			"direct after a forwarded": {rounds: [][]call{{throughStore}, {direct, direct}}, prefix: "rank=", suffix: "+store=f1"},
+		} {
+			plan := func(ctx context.Context) (answers string, _ error) {
+				var mu sync.Mutex
+				for _, round := range test.rounds {
+					var calls sync.WaitGroup
+					for _, call := range round {
+						calls.Go(func() {
+							version, _ := call(ctx) // An error fails the plan anyway.
+							mu.Lock()
+							defer mu.Unlock()
+							answers += string(version)
+						})
+					}
+					calls.Wait()
 				}
-				calls.Wait()
+				return answers, nil
 			}
-			return answers, nil
-		}
-		for end := time.Now().Add(time.Minute); s.run(t, "a", plan).Label != ebb.Enhanced; {
-			if time.Now().After(end) {
-				t.Fatalf("%s: never served", name)
+			for end := time.Now().Add(time.Minute); s.run(t, "a", plan).Label != ebb.Enhanced; {
+				if time.Now().After(end) {
+					t.Fatalf("%s: never served", name)
+				}
+			}
+			for range 40 {
+				res := s.run(t, "a", plan)
+				ranker, named := strings.CutPrefix(res.Version, test.prefix)
+				ranker, stored := strings.CutSuffix(ranker, test.suffix)
+				if seen[ranker] = true; res.Label != ebb.Enhanced || !named || !stored || strings.ReplaceAll(res.Value, ranker, "") != "" {
+					t.Fatalf("%s: got %+v", name, res)
+				}
 			}
 		}
-		for range 40 {
-			res := s.run(t, "a", plan)
-			ranker, named := strings.CutPrefix(res.Version, test.prefix)
-			ranker, stored := strings.CutSuffix(ranker, test.suffix)
-			if seen[ranker] = true; res.Label != ebb.Enhanced || !named || !stored || strings.ReplaceAll(res.Value, ranker, "") != "" {
-				t.Fatalf("%s: got %+v", name, res)
-			}
-		}
-	}
-	if !seen["v1"] || !seen["v2"] {
-		t.Errorf("only %v served", seen)
-	}
-
-	t.Run("answers that no dispatcher has steered are not mixed", func(t *testing.T) {
-		res := s.run(t, "a", func(ctx context.Context) (string, error) {
-			mark, _ := extra.From(ctx)
-			_ = mark.Served.Note("store", "f0", nil)
-			_, _ = invoke(ctx, ebb.Stage(ctx, "store").Invoke, "/t/Version", nil)
-			return "mixed", nil
-		})
-		if !errors.Is(res.Err, served.ErrMixed) || res.Version != "" {
-			t.Errorf("got %+v", res)
+		if !seen["v1"] || !seen["v2"] {
+			t.Errorf("only %v served", seen)
 		}
 	})
+}
+
+func TestAnswersThatNoDispatcherHasSteeredAreNotMixed(t *testing.T) {
+	t.Parallel()
+	s := startRollOut(t)
+	res := s.run(t, "a", func(ctx context.Context) (string, error) {
+		mark, _ := extra.From(ctx)
+		_ = mark.Served.Note("store", "f0", nil)
+		_, _ = invoke(ctx, ebb.Stage(ctx, "store").Invoke, "/t/Version", nil)
+		return "mixed", nil
+	})
+	if !errors.Is(res.Err, served.ErrMixed) || res.Version != "" {
+		t.Errorf("got %+v", res)
+	}
 }

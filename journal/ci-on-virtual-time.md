@@ -1,0 +1,50 @@
+# Tests on virtual time, and a quicker CI
+
+**Problem.** CI took 54 minutes, in some twenty stages in a row, and refused two of five submissions for tests that depend on timing. Those tests wait up to a minute for an enhanced reply, which Ebb rightly holds back on a starved machine. The aim was 15 minutes, and to pass on a machine that loses half of its time.
+
+## Whole clusters in a bubble
+
+A reviewer, a model, had shown that the real server, Raft, Pebble and gRPC run under `testing/synctest`. Its patch ran bubbles in turn, and taught the monotonic clock to tell a bubble from its date.
+
+| Option | Verdict |
+|---|---|
+| Bubbles in turn, in one process | Clients share the pulse and some instants, so each bubble had to begin a day after the last, and tests on the real clock then saw instants from the future. The clock's hot path needed a branch. |
+| **A process for each bubble** | Chosen. Bubbles run in parallel, and share nothing. One sleeps until today's date, so the clock needs no change. The product's seam is one variable, read where it dials, listens and measures CPU. |
+
+The tests of `e2e`, `quorum`, `ledger`, `ops/server` and `succession` moved, with their assertions, loads and seeds. One changed its load: `e2e`'s slow baseline was chosen by the clock's last digit, and is now every tenth.
+
+## What failed
+
+A goroutine that waits for a `sync.Mutex` stops virtual time, so a lock whose holder sleeps is a hang, and often a rare one. Single runs passed. These were found by running each package on several seeds, and one test 48 to 120 times.
+
+| Hang | How often | Remedy |
+|---|---|---|
+| A second snapshot waited for the first's lock | 1 run in 3 of one test | `wait.Turn`, a lock on `sync.Cond` |
+| The ledger's chores waited for a hung round | 1 run in 3 of the package | The same. A restore's lock is now a semaphore. |
+| Pebble syncs under its own mutex as it opens and closes, and the test's disk was slow | 22 of 48, then 6 of 60 | Such a sync's delay is added to the next. Then 0 of 120. |
+| gRPC spins on a connection whose writes fail, until its reader notices | Always, in one test | A host with no power now drops its bytes. |
+| Two goroutines share a TLS handshake | Always | `TestRoles` stays on real sockets. |
+
+- My first guess for Pebble was its compaction scheduler's polling. Turning that off hid only one of three waiters.
+- The race detector crashed in two tests, with "ThreadSanitizer: CHECK failed". Go runs a bubble's due timers in one race context, from whichever thread looks at them (golang/go issue 78156). So a bubble has one thread under `-race`, and two otherwise. Fixing the number also showed a real fault: on two cores, slow services delayed a quick one's pricing.
+- Letting a stuck bubble run again on the real clock was rejected. It would hide real deadlocks.
+
+## Tests on real processes
+
+| Failed on a starved machine | Change |
+|---|---|
+| The audit: 9,877 of 11,600 replies were `starved` | `slowtest.AssumeCalm`: in tests of wiring, clients ignore late timers and gates ignore the machine. More plans run, and the checks are the same. |
+| The conformance suite: replies took 630 to 690 ms, of 600 allowed, and nearly all of that was baseline | That bound moved to `bench/realtime`. CI allows 10 s. |
+| A roll-out's forwarded calls drew different versions, probably as a host fell silent between them. The client rightly discarded the result. | It runs in a bubble, and passed 40 seeds. |
+| An old node's copy raced with the ledger's change of format | The group now starts old, and upgrades its other nodes. |
+| One scrape missed the leader's status, which has 2 s | The test waits for a page that has it. |
+| Known bugs that show by chance did not show | `knownbug.MayShow`, in five tests |
+
+A Python plan's p99 and the rig's pair at the default cutoff also moved to `bench/realtime`.
+
+## Stages
+
+The first layout gave real processes 12 cores, and computing 20. Ten stages then compiled and ran at once on the 12, beside other work, and starved each other. Now everything is compiled first, and computing takes only idle CPU. The audit and the twin take turns on five cores of their own.
+Packages with no goroutine run under the race detector on one seed, and without their long tests.
+
+## Runs
