@@ -19,9 +19,28 @@ All figures are from a quiet VM of 32 cores, with six set-ups side by side, on a
 | One core: 40%, p99 within 1.05 | 30%, 0.98 | Measured with 3% stolen. A ninth of requests are still late, since the dispatcher learns of baseline only by silence. |
 | Four cores: 25% | 24%, or 31% in its own cgroup, if plans have 18 ms. 2 to 6% if they have 6 ms, where the gate has 14 to 23%. | The copy's threads wait behind baseline's. |
 | `practice/unmodified`: 0.48 | 0.414, simulated, with deep coverage of 4% against 6% | The cost of a call, and lateness |
-| The real service: 1.5 times the timeout's gain | Not measured | |
+| The real service: 1.5 times the timeout's gain | **0.45 times** | The governor throttled 41% of requests, with 3 to 5% stolen, and most of the loss is `heavy`'s. |
 
-`bench/twin/drill.py` kills and hangs the copies and the sidecars beside the FAISS and LightGBM hosts. None of 13,680 requests failed or was wrong. But that ran on the shared machine, with over a third of the time stolen and other tests on its cores, so the twins held back as `harmful` and **no deeper list was served**.
+**The real service** (`bench/realservice/run.sh WORK roomy --arms ebb-twin timeout timeout-idle --seconds 30 --warm 16`), three seeds, with the final code and the guard on. Every arm kept p99, at 1.00 to 1.02, and no request failed.
+
+| Arm | Gain | Deep | Heavy | Stolen |
+|---|---|---|---|---|
+| Twins | 0.066, 0.144, 0.134 | 11, 21, 13% | 13, 28, 32% | 3 to 5% |
+| A tuned timeout | 0.255, 0.257, 0.254 | 12, 11, 13% | 71, 71, 67% | 2 to 3% |
+| The same, with idle copies | 0.247, 0.251, 0.247 | 10, 12, 11% | 70, 69, 68% | 2 to 3% |
+
+**The drill** (`bench/twin/drill.py`) follows the guide with the FAISS and LightGBM hosts, in phases of 12 s, with no replica. None of 13,680 requests failed or was wrong, and no twin held back.
+
+| Phase | Deeper lists | p99, ms |
+|---|---|---|
+| Start; steady | 5%; 33% | 76; 68 |
+| Copies killed; steady | 18%; 57% | 64; 65 |
+| Copies hung; sidecars hung; woken | 0%; 0%; 60% | 65; 64; 67 |
+| Sidecars killed; started again; steady | 0%; 0%; 49% | 64; 69; 66 |
+
+On the shared machine, with about a third of the time stolen and other tests on its cores, the drill served **no deeper list** in three runs, and failed no request. Where I read the logs, the twins had held back as `harmful`, and the dispatcher as `starved`. The guard cannot tell a neighbor's or a hypervisor's delay from its own while it runs too.
+
+A last race of the final code is void, since 31 to 44% of the time was stolen. Shares were 0 to 2%, and p99 ratios 0.6 to 2.5. So the rows below, and the first two above, are from before the last changes.
 
 ## The race on four cores
 
@@ -111,7 +130,7 @@ A limit of 2% of baseline's CPU is too strict for a call of 1 ms in a request of
 
 ## Next steps, in order
 
-1. Run the races again with the guard on, three times each, and set its limits from `reckoned` against `waits`. Then `bench/realservice/run.sh WORK roomy --arms ebb-twin timeout timeout-idle`.
+1. Run the races again with the guard on, three times each, and set its limits from `reckoned` against `waits`. Then repeat the real service with no stolen time, and find why the governor throttles there.
 2. Where the twin has a cgroup of the least weight, leave the sidecar in the normal class, and put only the copy in the idle class. The cgroup protects baseline. The sidecar could then freeze within a millisecond, and would not wait behind the copy.
 3. Four cores with tight deadlines: a job has 6 ms and loses about 5 to waiting. Trace one job's wake-ups, and try the same on a stock kernel, since this one packs threads onto few cores. `sched_ext`, which it lacks, would put the copy strictly below baseline and let idle cores pull.
 4. Cut the sidecar's cost, which is still about 0.5 ms a job. In `practice/unmodified`, simulated, 58% of deep attempts are late, and a shard's call of 0.6 ms costs 0.3 ms more. Send one order's calls to a host together, and have `ebb.Split` make fewer parts for a twin. The simulator's costs for the twin are from before kept connections.
