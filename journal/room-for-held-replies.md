@@ -79,6 +79,7 @@ In the model, with plans of 200 ms and a limit that baseline does not reach, the
 
 The peak's rule shed none in any of them. So it takes over from 0.2 places, or a 64th of the top if that is more. The tester's case went from 1,978 shed to 1, as without Ebb.
 It costs most of the plans, limit or none: that case keeps 1%, and with 3 ms of later work, which the search had coped with, 14 to 16% where it had 42%. `MaxHeld` brings them back.
+At first one long-lived context that ended soon after a call passed for later work, and stopped the search for good: `TestExtraWorkThroughADispatcher` failed. So only calls that end their contexts count here, once 16 have been timed.
 Counting each request until its context ends was not built: a limiter frees its place before that, so the count would pass the limit, which makes the search start again.
 
 ## What failed

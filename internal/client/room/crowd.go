@@ -68,9 +68,6 @@ func (c *crowd) leave(work, rest time.Duration) {
 	c.rest += (rest.Seconds() - c.rest) / float64(min(c.left, remembered))
 }
 
-// resting is the mean number that keep their places after their calls.
-func (c *crowd) resting() float64 { return c.usual * c.rest / max(c.work, 1e-9) }
-
 // forRests is how many places must stay free for those who come while a reply that has made way does its rest.
 func (c *crowd) forRests() int {
 	if c.rest == 0 {

@@ -63,6 +63,8 @@ type Room struct {
 	gap      time.Duration
 	arrived  mono.Time
 	arrivals uint
+	// steadyGap is gap over many more arrivals. ownRest is the mean rest, once a few have been timed. A call that does not end its context has none.
+	steadyGap, ownRest time.Duration
 	// behind is the share of plans that outlast their baselines.
 	behind float64
 	// lost is the share of plans that are given up for want of room, by the places that were spare at their start.
@@ -128,6 +130,7 @@ func (r *Room) Enter(now, start mono.Time, name string, signs Signs) (seat Seat,
 	seat.Call = r.calls.begin(now, name, signs)
 	if r.arrivals++; r.arrived != 0 {
 		r.gap += (r.at.Sub(r.arrived) - r.gap) / remembered
+		r.steadyGap += (r.at.Sub(r.arrived) - r.steadyGap) / time.Duration(min(r.arrivals-1, steadyMean))
 	}
 	if r.arrived = r.at; len(r.holds) > 0 {
 		r.credit = provenGaps * r.gap
@@ -160,7 +163,10 @@ func (r *Room) Enter(now, start mono.Time, name string, signs Signs) (seat Seat,
 }
 
 // Searches reports whether holds that may pass baseline's peak are bounded only by a limit that they meet.
-func (r *Room) Searches() bool { return r.MaxHeld == 0 && r.limit.showsBeside(r.all.resting()) }
+func (r *Room) Searches() bool { return r.MaxHeld == 0 && r.limit.showsBeside(r.resting()) }
+
+// resting is the mean number of requests that keep their places after their calls.
+func (r *Room) resting() float64 { return r.ownRest.Seconds() / max(r.steadyGap.Seconds(), 1e-9) }
 
 // forecast sets a seat's Crowded. It returns what that would be for a request's only call.
 func (r *Room) forecast(seat *Seat, spare int, mayHold bool) (alone float64) {
@@ -190,7 +196,12 @@ func (r *Room) Leave(now mono.Time, seat *Seat, held time.Duration) (watch bool)
 		r.threads.leave(work + held)
 		r.restsUntil = max(r.restsUntil, now.Add(max(own.after.mean, r.threads.rest())))
 	}
-	return r.calls.endsItsContext(&seat.Call) && own.after.due(now, held >= leastHold, own.ends.suspects())
+	endsIt, rest := r.calls.endsItsContext(&seat.Call), own.after.mean
+	if own.after.seen < fewRests || !endsIt && seat.signs[byContext] != (sign{}) {
+		rest = 0
+	}
+	r.ownRest += (rest - r.ownRest) / remembered
+	return endsIt && own.after.due(now, held >= leastHold, own.ends.suspects())
 }
 
 // Rested notes that a request went on for so long after its last call.
