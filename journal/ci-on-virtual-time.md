@@ -42,6 +42,15 @@ A goroutine that waits for a `sync.Mutex` stops virtual time, so a lock whose ho
 
 A Python plan's p99 and the rig's pair at the default cutoff also moved to `bench/realtime`.
 
+## The review
+
+A reviewer, a model that wrote none of this, broke the product in about fifteen ways, and compared with 0.5's tests where one survived. It found two ways in which the new tests were weaker, and both are mended.
+
+- **Nothing bounded virtual time.** With leases an hour too long, a test waited out the hour and passed. A bubble now fails after 10 virtual minutes.
+- **The network hid data races**, since every write took one lock for its delay. Each connection now has its own.
+- A zone's stop no longer excuses unheard gates, which only a starved machine made. That test now catches an early confirmation, which it missed in 0.5 too.
+- **Not mended:** a vote that ignores `floor.admits` survived the tests that the reviewer ran, in 0.5 too.
+
 ## Stages
 
 The first layout gave real processes 12 cores, and computing 20. Ten stages then compiled and ran at once on the 12, beside other work, and starved each other. Now everything is compiled first, and computing takes only idle CPU. The audit and the twin take turns on five cores of their own.
