@@ -23,7 +23,7 @@ func (t *Trial) believe() {
 		if grew {
 			s.stake(&t.work, p.growth, 0, p.shapes)
 		}
-		if over := s.watch.trouble(); over > 0 && s.kind != loss && s.unheard < second && t.cfg.Breaker {
+		if over := s.watch.trouble(); over > 0 && s.kind != loss && s.say == 1 && s.unheard < second && t.cfg.Breaker {
 			trouble, drains, s.troubled = max(trouble, over), drains || s.watch.drains(), true
 		}
 	}

@@ -110,6 +110,7 @@ func (t *Trial) read(r *Reading) {
 			}
 		}
 	}
+	t.weighEndpoints()
 	for _, l := range r.Losses {
 		if s := t.signal(l.Name, loss, maxLosses); s != nil {
 			s.now = observation{l.Share / lossUnit, 1}
@@ -133,4 +134,17 @@ func (t *Trial) signal(name string, k kind, room int) *signal {
 	s.restart(&t.work)
 	t.signals = append(t.signals, s)
 	return s
+}
+
+// weighEndpoints keeps an endpoint with very few requests from stopping the work of a far busier one for troubles of its own.
+func (t *Trial) weighEndpoints() {
+	var busiest float64
+	for _, s := range t.signals {
+		busiest = max(busiest, s.requests)
+	}
+	for _, s := range t.signals {
+		if s.kind == body {
+			s.say = min(ratio(s.requests, min(busiest, fullSay)), 1)
+		}
+	}
 }

@@ -19,6 +19,8 @@ type signal struct {
 	kind kind
 	// requests is the usual number in a slice, and unheard the slices since it last had any.
 	requests, unheard float64
+	// say scales the doubt that it can raise. Only a signal with a whole say trips the breaker.
+	say float64
 	// answered is the usual level of the requests that do not fail.
 	answered float64
 	now      observation
@@ -37,7 +39,7 @@ type signal struct {
 }
 
 func newSignal(name string, k kind) *signal {
-	s := &signal{name: name, kind: k, usualSizes: sizesAround(priors[k].size, priors[k].sizeSigma), forecast: &latencyForecast{scale: 0.15}}
+	s := &signal{name: name, kind: k, say: 1, usualSizes: sizesAround(priors[k].size, priors[k].sizeSigma), forecast: &latencyForecast{scale: 0.15}}
 	if k == loss {
 		s.forecast = &lossForecast{}
 	}
@@ -156,7 +158,7 @@ func (s *signal) suspicion(w *work) suspicion {
 				all.noise += o / total * noise
 				for l, test := range tests {
 					shown := effect * shows(shapes[lag].lag, test.length) / noise
-					all.doubt[l] += o / total * min(shown*shown, 1)
+					all.doubt[l] += o / total * min(shown*shown, 1) * math.Sqrt(s.say)
 				}
 			}
 		}

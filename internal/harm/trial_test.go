@@ -2,6 +2,7 @@ package harm_test
 
 import (
 	"math"
+	"math/rand/v2"
 	"regexp"
 	"slices"
 	"testing"
@@ -130,6 +131,25 @@ func TestAQueueNeverStaysFull(t *testing.T) {
 	w := harmtest.Quiet(120).With(harmtest.Harm{From: 20, StoreBusy: 0.85, Store: 0.7})
 	if broken := over(slowtest.Seeds(40), always(w), func(r *harmtest.Result) float64 { return float64(r.Broken) }); slices.Max(broken) > 50 {
 		t.Errorf("the runs broke %v of 100 windows", broken)
+	}
+}
+
+func TestARareEndpointsOwnTroubleCostsLittle(t *testing.T) {
+	trial, dice, lost := harm.New(harm.Config{Seed: 1, Breaker: true}), rand.New(rand.NewPCG(1, 2)), 0.0
+	const from, until = 30 * harmtest.PerSecond, 50 * harmtest.PerSecond
+	for slice := range int64(until) {
+		r := harm.Reading{Slice: slice, Plans: []harm.Use{{Plan: "deep", Wanted: 1, Allowed: 1}}, Endpoints: []harm.Endpoint{
+			{Name: "feed", Times: harm.Times{{Seconds: 0.02 * math.Exp(0.05*dice.NormFloat64()), Count: 240}}, Sizes: 240},
+			{Name: "reports", Times: harm.Times{{Seconds: 0.03 * math.Exp(0.3*dice.NormFloat64()), Count: 1}}, Sizes: 1},
+		}}
+		if schedule := trial.Schedule(); slice >= from {
+			r.Endpoints[1].Times[0].Seconds *= 20
+			lost += (1 - schedule.Dose(slice, "deep")) / (until - from)
+		}
+		trial.Observe(r, slice+3)
+	}
+	if lost > 0.15 {
+		t.Errorf("%.2f of the work was lost", lost)
 	}
 }
 

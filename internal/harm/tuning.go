@@ -12,6 +12,8 @@ const (
 
 	// The tail is the slowest tailShare of a slice's requests. It is watched where a slice has leastForTail.
 	tailShare, leastForTail = 0.05, 10
+	// An endpoint has a whole say if a slice has fullSay of its requests, or as many as of any other.
+	fullSay = 10
 	// A failure counts as a request that took e to the failedBy times as long as usual.
 	failedBy = 4
 	// Losing the share lossUnit of a machine's time is an effect of 1: each 1% adds about 5% to p99.
