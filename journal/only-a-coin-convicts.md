@@ -1,6 +1,6 @@
 # Only a coin convicts
 
-`internal/harm` is a randomized trial that is meant to replace about ten guards. **It is not wired in.** The wiring is `bench/patches/trial.patch`, and it lost the race on two scenarios that may not get worse, and on `ordinary-day`.
+`internal/harm` is a randomized trial that is meant to replace about ten guards. **It is not wired in.** The wiring is `bench/patches/trial.patch`, and it breaks more windows than today's guards on `hidden-store`, which may not get worse.
 All figures are simulated. Nothing here ran on real processes. A model wrote the code, the tests and this entry.
 
 ## The problem
@@ -56,6 +56,21 @@ go run -C bench ./guards --seeds 301,302,303 practice/busy-vms        # EBB_OLD_
 
 Requests that failed only in the treated half were about as many either way in `stolen-fleet`, `full-size-day` and `measured-vms`. One fault schedule had 13 with the trial, against 4.
 
+### After the race
+
+Two fixes followed, which are the last two of the failures below. These runs have the first, and the last three rows both. The rest of the table above was not run again.
+
+| Run | Result |
+|---|---|
+| `hidden-store --hosts 75`, the race's first 3 seeds | 19, 12 and 18 windows: still worse |
+| `EBB_OLD_GUARDS=probes,hosts`, which adds the cell's probes and its cuts for stolen time and squeezed hosts, the race's first 4 seeds | `work-draws-steal-slowly` 14, 16, 43 and 34 windows; `busy-vms` 0.55, 0.07, 0.42 and 0.49 |
+| `ordinary-day --hosts 75`, 2 seeds, one of which showed the cause | From 0.51 and 0.48 to **0.58 and 0.57**, which is today's. It was not run again at 300 hosts. |
+| `work-draws-steal-slowly`, 6 new seeds | 50, 62, 46, 0, 19 and 5 windows |
+| `EBB_OLD_GUARDS=nogatecut`, on those seeds | **2, 16, 5, 5, 18 and 5** windows; `work-draws-steal` 0, 0, 9, 0, 0 and 7; `busy-vms` 0.58, 0.53, 0.63, 0.61, **0.17 and 0.33** |
+
+**So it is the gate's own cut for stolen time that hides lagging harm.** It lowers the work as the loss rises, and the trial is not told. That is the likely reason why the loss then seems not to follow the dose.
+Without it, the race's first six seeds gave 15, 56, 1, 19, 3 and 6 windows. That is better than today on 11 seeds of 12, and within the target on 8, while `busy-vms` averages 0.47.
+
 ### In the package's own model
 
 `internal/harm/harmtest` is a cell of queues, several hundred times as quick as the simulator. The constants were tuned on it, by random search and by hand. `EBB_TEST_SWEEPS=1 go test -v ./internal/harm` prints these, from other seeds.
@@ -89,17 +104,19 @@ Requests that failed only in the treated half were about as many either way in `
 - **A trial on each host** (`bench/patches/trial-on-each-host.patch`, after `trial.patch`). In the model a bad host kept 0.07 of its work and a good one 0.98. In `bench/scenarios/one-bad-vm.yaml` it broke 20, 21 and 30 windows, against 14, 15 and 25 for the gate's cut and 28, 19 and 30 for neither. It cost `measured-vms` 0.05.
   A gate reads its loss only twice a second, and one core's reading is too noisy. So the gate's cut stays, and **a bad host is not told apart by a coin.**
 - **Thinning in place of stopping** was rejected on paper. A coin between all and 1 - d of the work costs d/2 and tells d²/4. Stopping with the chance p costs p and tells p. So the same evidence costs the root of p: 10% in place of 1%.
-- **The model flatters lagging harm.** Its median run breaks 7 windows where the simulator breaks about 50. Twice a change looked like the cure on four simulated seeds (4 to 20 windows, then 0 to 12), and new seeds undid it. Both times another guard was still on: the hosts' trials, then the cut for squeezed hosts.
+- **The model flatters lagging harm.** It has no gate that cuts by itself. Twice a change looked like the cure on four simulated seeds (4 to 20 windows, then 0 to 12), and new seeds undid it. Four seeds cannot judge a result that is either about 5 or about 55.
   Lowering the bar for long tests moves along one curve. In the model, `busy-vms` kept 86, 85 and 63% of its work where the lagging case broke 33, 14 and 1 windows.
 - **Latency that lags by 5 s** is cut in under a fifth of the model's runs.
 - A search over 48 constants with two large evaluations a step only wandered. Many small ones worked, but gave up 15% harm and the breaker for a little harvest, so those were set by hand.
-- **Raising the noise at every sudden rise**, so that a step in load convicts nothing, compounded behind a queue, which then stayed full in 2 runs of 40. It is now raised at most once in 5 s of calm. The race above ran before that fix.
+- **Raising the noise at every sudden rise**, so that a step in load convicts nothing, compounded behind a queue, which then stayed full in 2 runs of 40. It is now raised at most once in 5 s of calm.
+- **Every endpoint had the same say.** In `ordinary-day` a service with a 200th of the requests has troubles of its own, and each stopped much of the work for up to 18 s. An endpoint with under 50 requests/s beside a busier one now trips no breaker, and raises less doubt. How soon harm to it is still found was not measured.
 
 ## Next steps
 
-1. Apply the patch. It switches the replaced guards off through `internal/base/oldguards`, and deletes nothing. Their tests then fail, and were not run. Keep the cell's probes (`probes`), which deep queues still need.
-2. Find `ordinary-day`'s loss, and `steady`'s tests of 2 to 5 s. `--attempts` lists the cuts. The cell and the fleet each test on the same symptom, and a change of load counts as one.
-3. Lagging harm needs more than one cell's coin. Long turns' bets in different cells are independent, so the leader can multiply them. That is not built. Until then keep the cell's cut for stolen time, or accept that no measured VM behaves so.
+1. Apply the patch. It switches the replaced guards off through `internal/base/oldguards`, and deletes nothing. No existing test was run with it, and those of the old guards will fail.
+   Race it with `EBB_OLD_GUARDS=probes,nogatecut`, which is the best guess, and was never run as a whole. Deep queues still need the cell's probes. If the gate's cut must stay for bad hosts, gates should tell the dispatcher their share, for `Use.Allowed`.
+2. Find what takes `busy-vms` to 0.17 on some seeds, and `steady`'s tests of 2 to 5 s. `--attempts` prints each second's attempts and the cuts. With 16 plans and 16 endpoints a slice took 10 ms on a crowded machine (`go test -bench Slice ./internal/harm`), which is too long for the dispatcher's loop.
+3. Lagging harm is mostly held by tests and not convicted, so it returns when the credit ends. In 240 s of the model, about a quarter of the windows broke. Long turns' bets in different cells are independent, so the leader could multiply them. That is not built.
 4. Cuts are shares, and ignore value. The leader should turn its level into a toll, as it does for today's cuts.
 5. The patch lacks: harm to other services, which stays with the old governor (a trial whose plans are services would do); late timers as a signal, which CPU quotas need; a squeezed host as a signal; cuts for each endpoint; cuts that survive a rollback, a move or the restart of a whole cell;
    the old guards for clients of 0.5, which obey no schedule; tests and docs. It has the promise in `ebb status`, the metrics and an alert, untested.
