@@ -58,15 +58,16 @@ Requests that failed only in the treated half were about as many either way in `
 
 ### After the race
 
-Two fixes followed, which are the last two of the failures below. These runs have the first, and the last three rows both. The rest of the table above was not run again.
+Two fixes followed, which are the last two of the failures below. These runs have the first, and the last four rows both. The rest of the table above was not run again.
 
 | Run | Result |
 |---|---|
 | `hidden-store --hosts 75`, the race's first 3 seeds | 19, 12 and 18 windows: still worse |
 | `EBB_OLD_GUARDS=probes,hosts`, which adds the cell's probes and its cuts for stolen time and squeezed hosts, the race's first 4 seeds | `work-draws-steal-slowly` 14, 16, 43 and 34 windows; `busy-vms` 0.55, 0.07, 0.42 and 0.49 |
-| `ordinary-day --hosts 75`, 2 seeds, one of which showed the cause | From 0.51 and 0.48 to **0.58 and 0.57**, which is today's. It was not run again at 300 hosts. |
+| `ordinary-day --hosts 75`, 2 seeds, one of which showed the cause | From 0.51 and 0.48 to **0.58 and 0.57**, which is today's. A run at 300 hosts did not end in the time that there was. |
 | `work-draws-steal-slowly`, 6 new seeds | 50, 62, 46, 0, 19 and 5 windows |
 | `EBB_OLD_GUARDS=nogatecut`, on those seeds | **2, 16, 5, 5, 18 and 5** windows; `work-draws-steal` 0, 0, 9, 0, 0 and 7; `busy-vms` 0.58, 0.53, 0.63, 0.61, **0.17 and 0.33** |
+| `EBB_OLD_GUARDS=probes,nogatecut`, on those seeds | `hidden-store` 10, 17, 9 and 7 windows; `work-draws-steal-slowly` 2, 20, 5, 33, 18 and 10; `busy-vms` **0.01**, 0.54, 0.62, 0.31, 0.33 and 0.44 |
 
 **So it is the gate's own cut for stolen time that hides lagging harm.** It lowers the work as the loss rises, and the trial is not told. That is the likely reason why the loss then seems not to follow the dose.
 Without it, the race's first six seeds gave 15, 56, 1, 19, 3 and 6 windows. That is better than today on 11 seeds of 12, and within the target on 8, while `busy-vms` averages 0.47.
@@ -114,7 +115,8 @@ Without it, the race's first six seeds gave 15, 56, 1, 19, 3 and 6 windows. That
 ## Next steps
 
 1. Apply the patch. It switches the replaced guards off through `internal/base/oldguards`, and deletes nothing. No existing test was run with it, and those of the old guards will fail.
-   Race it with `EBB_OLD_GUARDS=probes,nogatecut`, which is the best guess, and was never run as a whole. Deep queues still need the cell's probes. If the gate's cut must stay for bad hosts, gates should tell the dispatcher their share, for `Use.Allowed`.
+   Start from `EBB_OLD_GUARDS=nogatecut`. The cell's probes handle deep queues better, but beside the trial they cost `busy-vms` 0.1, so either convict a queue in fewer pulses, or let probes run only after the breaker has cleared gross trouble.
+   If the gate's cut must stay for bad hosts, gates should tell the dispatcher their share, for `Use.Allowed`.
 2. Find what takes `busy-vms` to 0.17 on some seeds, and `steady`'s tests of 2 to 5 s. `--attempts` prints each second's attempts and the cuts. With 16 plans and 16 endpoints a slice took 10 ms on a crowded machine (`go test -bench Slice ./internal/harm`), which is too long for the dispatcher's loop.
 3. Lagging harm is mostly held by tests and not convicted, so it returns when the credit ends. In 240 s of the model, about a quarter of the windows broke. Long turns' bets in different cells are independent, so the leader could multiply them. That is not built.
 4. Cuts are shares, and ignore value. The leader should turn its level into a toll, as it does for today's cuts.
