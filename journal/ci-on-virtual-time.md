@@ -36,6 +36,7 @@ A goroutine that waits for a `sync.Mutex` stops virtual time, so a lock whose ho
 | The audit: 9,877 of 11,600 replies were `starved` | `slowtest.AssumeCalm`: in tests of wiring, clients ignore late timers and gates ignore the machine. More plans run, and the checks are the same. |
 | The conformance suite: replies took 630 to 690 ms, of 600 allowed, and nearly all of that was baseline | That bound moved to `bench/realtime`. CI allows 10 s. |
 | A roll-out's forwarded calls drew different versions, probably as a host fell silent between them. The client rightly discarded the result. | It runs in a bubble, and passed 40 seeds. |
+| The rig's real fleet: one reply in a killed front end was over 5 ms late | That claim moved to `bench/realtime`. CI still allows no other failure. |
 | An old node's copy raced with the ledger's change of format | The group now starts old, and upgrades its other nodes. |
 | One scrape missed the leader's status, which has 2 s | The test waits for a page that has it. |
 | Known bugs that show by chance did not show | `knownbug.MayShow`, in five tests |

@@ -38,14 +38,26 @@ events:
 
 func TestARealFleetOnRealProcesses(t *testing.T) {
 	slowtest.Sweep(t)
+	runRealFleet(t, false)
+}
+
+func TestAZoneThatDiesHasHeldNoReply5msTooLong(t *testing.T) {
+	slowtest.RealTime(t)
+	runRealFleet(t, true)
+}
+
+// runRealFleet judges how long the killed front ends had held their replies only if it is punctual, since any stall adds to that.
+func runRealFleet(t *testing.T, punctual bool) {
 	err := lengthen(t, 12, func(seconds int) error {
 		o := Options{Scenario: parse(t, fmt.Sprint("duration_s: ", seconds)+untidy), Timed: true, Out: t.TempDir(), Pairs: 1, ExactPairs: true}
 		rep, err := Run(t.Context(), patient(t, o))
 		if err != nil {
 			t.Fatal(err)
 		}
+		f := rep.Failures
+		excused := !punctual && f.Overheld > 0 && f.Treated == f.TreatedInHand && f.Control == f.ControlInHand
 		for _, p := range []report.Promise{report.NoFailures, report.Purity} {
-			if rep.Promises[p] != report.Hold {
+			if rep.Promises[p] != report.Hold && (p != report.NoFailures || !excused) {
 				t.Errorf("%s is %s: %s", p, rep.Promises[p], rep.Evidence[p])
 			}
 		}
