@@ -31,7 +31,7 @@ endpoints: {grpc: {cutoff: 3s, allow_slower_p99: true}, home: {cutoff: 3s, allow
 	defer g.Close()
 	g.HandleOpaque(func(_ context.Context, _ string, request []byte) ([]byte, error) { return request, nil })
 	ebbhttp.Register(g, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { _, _ = w.Write(must(io.ReadAll(r.Body))) }))
-	spawnEbb(t, "agent", "--relay", at.Relay, "--listen", agent, "--http", freeAddr())
+	spawnEbb(t, "agent", "--max-held", "4096", "--relay", at.Relay, "--listen", agent, "--http", freeAddr())
 
 	const user = "u:5000:12000000"
 	large := string(loadOf(user).message)

@@ -210,7 +210,7 @@ func conform(t *testing.T, grace time.Duration) {
 		"--listen", s.at.Server, "--http", freeAddr()}
 	server := spawnEbb(t, serverArgs...)
 	spawnEbb(t, "server", "--role", "relay", "--controllers", s.at.Server, "--ledgers", s.at.Server, "--listen", freeAddr(), "--relay-listen", s.at.Relay, "--http", freeAddr())
-	agentArgs := []string{"agent", "--relay", s.at.Relay, "--listen", agentAddr, "--http", freeAddr()}
+	agentArgs := []string{"agent", "--max-held", "4096", "--relay", s.at.Relay, "--listen", agentAddr, "--http", freeAddr()}
 	agent := spawnEbb(t, agentArgs...)
 	s.drivers = startDrivers(t, s.at.Relay, func() string { return agentAddr })
 	for client := range s.drivers { // A cold first request is checked as any other, and waits for its driver's start.
