@@ -148,7 +148,7 @@ func (h *Headroom) Baseline(now time.Time) Ticket {
 	if h.baseline++; h.baseline > 1 && h.watchEnds.IsZero() {
 		h.watchEnds = now.Add(Watch)
 	}
-	h.peaks[0] = max(h.peaks[0], h.baseline+h.checks)
+	h.notePeakLocked()
 	return t
 }
 
@@ -171,7 +171,7 @@ func (h *Headroom) Check(now time.Time) Ticket {
 	defer h.mu.Unlock()
 	h.rollLocked(now)
 	h.checks++
-	h.peaks[0] = max(h.peaks[0], h.baseline+h.checks)
+	h.notePeakLocked()
 	return Ticket{h: h, count: &h.checks}
 }
 
@@ -252,3 +252,6 @@ func (t Ticket) End(now time.Time, outcome Outcome) {
 		h.refusedLocked(now, t, outcome)
 	}
 }
+
+// notePeakLocked counts one check at most. They are made in turn, and each one's ticket outlasts it by a moment.
+func (h *Headroom) notePeakLocked() { h.peaks[0] = max(h.peaks[0], h.baseline+min(h.checks, 1)) }
