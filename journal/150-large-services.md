@@ -44,4 +44,16 @@ Before the last two changes:
 
 A stop was confirmed in 0.7 s, or 4.4 s with three gates cut off, and the cap held in every step. After the first step, the served service had a lease for every request.
 
-**The command has not been run at this size since those two changes, so the aim is not shown.** The leader had no CPU to spare at 3 requests a second, which is about ten times the limit above.
+After them, and with [overdue turns](leases-that-wait-for-no-pricing.md#what-a-tester-found), at 85b8f2a3: three runs without `--strict`, and with no warm-up.
+
+| Run | The VM's cores waited for the host | Stand-ins' peers with no lease, at most: steady | Leader killed | Flood | Stop | Reconnect | Steady: leader's cores, memory, renewal p99 |
+|---|---|---|---|---|---|---|---|
+| 1 | 429 s | 29,262 | 9,837 | 6,248 | 24,638 | 48,443 | 3.7, 2.3 GB, 1.1 s |
+| 2 | 148 s | 3,052 | 22,637 | 8,110 | 6,317 | 48 | 3.8, 2.4 GB, 0.70 s |
+| 3 | 0.6 s | 0 | 0 | 0 | 2 | 0 | 3.6, 2.1 GB, 0.08 s |
+
+The stop's step cuts three gates off, which may account for run 3's two. Its least lease after the failover was 0.47 s. In every run the cap held, and the served service had a lease until all controllers were killed.
+
+**The aim held in one run of three, the only one that had its cores to itself, so it is not met with any slack.** The leader has no CPU to spare at 3 requests a second, which is about ten times the limit above. The old order of turns was not run beside these, so they do not show what overdue turns gain or cost.
+
+Between those runs, 32 services of 16 plans on a one-core controller kept their leases in three runs of three: at least 3.5 s was left, and the core was 31 to 47% busy. A tester had seen them lapse in three of four on a starved machine. Those gates still lack the new setting, so the plans' calls failed.
