@@ -55,6 +55,7 @@ func check(t *testing.T, takes time.Duration, queues bool, plot func(*checked)) 
 		c.watcher = newWatcher(new(story), (&prober{Proxy: c.proxy}).probe, func(context.Context) error { return nil }, slog.New(slog.DiscardHandler))
 		c.proxy.watcher = c.watcher
 		go c.run(t.Context())
+		t.Cleanup(func() { time.Sleep(checkWait) }) // A caller may be waiting for its probe.
 		plot(c)
 	})
 }
