@@ -124,8 +124,9 @@ func TestAGateInACgroupFollowsItsRequestAndItsQuota(t *testing.T) {
 
 func TestAGateThatWasGivenNoCPULeavesItToANeighborInAnotherCgroup(t *testing.T) {
 	core, _ := whereRunning()
-	p := startPod(t, "env", "GOMAXPROCS=8", "taskset", "-c", strconv.Itoa(core))
-	startProcess(t, "taskset", "-c", strconv.Itoa(core), "sh", "-c", "while :; do :; done")
+	// In this test's session, the neighbor would share its weight with other tests, and their pauses would leave the core idle.
+	p := startPod(t, "setsid", "env", "GOMAXPROCS=8", "taskset", "-c", strconv.Itoa(core))
+	startProcess(t, "setsid", "taskset", "-c", strconv.Itoa(core), "sh", "-c", "while :; do :; done")
 	p.await("the gate to give way", func(_ int, cpu float64) bool { return cpu < 0.15 })
 }
 
