@@ -54,7 +54,24 @@ A reviewer, a model that wrote none of this, broke the product in about fifteen 
 
 ## Stages
 
-The first layout gave real processes 12 cores, and computing 20. Ten stages then compiled and ran at once on the 12, beside other work, and starved each other. Now everything is compiled first, and computing takes only idle CPU. The audit and the twin take turns on five cores of their own.
-Packages with no goroutine run under the race detector on one seed, and without their long tests.
+Everything is compiled first. Packages with no goroutine run under the race detector on one seed, and without their long tests.
+
+| Layout | Result |
+|---|---|
+| 12 cores for real processes, and 20 for computing | Ten stages compiled and ran at once on the 12, beside other work. Eight failed, three of them partly because build files were deleted under them. |
+| Computing in the idle class, and five cores apart for the audit and the twin | With about half of the VM's time stolen, seven stages of real processes failed, one for a real bug. Idle priority means nothing to a hypervisor. |
+| **Turns:** stages that need idle cores, real processes, the same under the race detector, and then computing | Chosen. Few cores are busy in the first three turns, so it is slower on a quiet machine. |
+
+Stages that run at once took the same ports, which failed two tests. Each run of `cmd/ebb`'s tests now claims its own blocks.
+
+A freezer that stops and continues the whole process group stands in for stolen time. Its SIGCONT also woke the processes that four tests had paused, and its pauses left a core idle in a fifth. Those processes now have groups of their own, so the freezer does not reach them.
 
 ## Runs
+
+These are on a 32-core VM, with tools installed.
+
+| Command | Commit | Result |
+|---|---|---|
+| `.ci/run`, with other tests beside it, and under 3% stolen | a14384fe | 887 s. One test leaked a goroutine. `lab/sim` under the race detector is the longest stage, with 446 s and 77 CPU minutes. |
+| `go test ./...` from a fresh clone, once built, on two cores with no root | 5e744186 | 141 s, and it passed |
+| The first two turns, frozen half of the time | 18582627 | Four of 13 stages failed, for the ports and the signals above |

@@ -211,7 +211,7 @@ func conform(t *testing.T, grace time.Duration) {
 	server := spawnEbb(t, serverArgs...)
 	spawnEbb(t, "server", "--role", "relay", "--controllers", s.at.Server, "--ledgers", s.at.Server, "--listen", freeAddr(), "--relay-listen", s.at.Relay, "--http", freeAddr())
 	agentArgs := []string{"agent", "--max-held", "4096", "--relay", s.at.Relay, "--listen", agentAddr, "--http", freeAddr()}
-	agent := spawnEbb(t, agentArgs...)
+	agent := spawnPausable(t, agentArgs...)
 	s.drivers = startDrivers(t, s.at.Relay, func() string { return agentAddr })
 	for client := range s.drivers { // A cold first request is checked as any other, and waits for its driver's start.
 		s.ask(client, "grpc", "cold")

@@ -117,7 +117,7 @@ func spawnFront(t testing.TB, backend, relay string, more ...string) (*process, 
 
 func spawnReplicas(t testing.TB, n int, backend, relay string) (replicas []*process) {
 	for range n {
-		replicas = append(replicas, spawnEbb(t, "proxy", "--pool", "model", "--backend", backend, "--slots", "8", "--relay", relay, "--http", freeAddr()))
+		replicas = append(replicas, spawnPausable(t, "proxy", "--pool", "model", "--backend", backend, "--slots", "8", "--relay", relay, "--http", freeAddr()))
 	}
 	return replicas
 }
@@ -185,7 +185,7 @@ func TestThePromisesHoldThroughAFront(t *testing.T) {
 			t.Parallel()
 			at := serverAddrs{Server: freeAddr(), Relay: freeAddr(), HTTP: freeAddr()}
 			serve := []string{"server", "--json", "--data", t.TempDir(), "--listen", at.Server, "--relay-listen", at.Relay, "--http", at.HTTP}
-			server := spawnEbb(t, append(serve, "--bootstrap", "--config", writeFile(t, "ebb.yaml", modelConfig))...)
+			server := spawnPausable(t, append(serve, "--bootstrap", "--config", writeFile(t, "ebb.yaml", modelConfig))...)
 			logStatusOnFailure(t, transport.Config{}, at.Server)
 			var lastExtra atomic.Pointer[time.Time]
 			light := wire.serve(t, func(request string) string { time.Sleep(20 * time.Millisecond); return "baseline:" + request })

@@ -18,7 +18,6 @@ import (
 	"runtime"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -80,7 +79,8 @@ func spawnCmd(t testing.TB, env []string, cmd *exec.Cmd) *process {
 	p, args := &process{t: t, cmd: cmd, ended: make(chan struct{})}, cmd.Args[1:]
 	p.cmd.Env = append(append(os.Environ(), "GORACE=atexit_sleep_ms=0"), env...)
 	p.cmd.Stdout, p.cmd.Stderr = cmp.Or[io.Writer](cmd.Stdout, &p.stdout), cmp.Or[io.Writer](cmd.Stderr, &p.stderr)
-	p.cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	p.cmd.SysProcAttr = cmp.Or(cmd.SysProcAttr, new(syscall.SysProcAttr))
+	p.cmd.SysProcAttr.Pdeathsig = syscall.SIGKILL
 	if err := p.cmd.Start(); err != nil {
 		t.Fatal(err)
 	}
@@ -101,6 +101,14 @@ func spawnCmd(t testing.TB, env []string, cmd *exec.Cmd) *process {
 func spawnEbb(t testing.TB, args ...string) *process {
 	t.Helper()
 	return spawn(t, []string{asEbb + "=1"}, must(os.Executable()), args...)
+}
+
+// spawnPausable is spawnEbb for a process that the test will pause. A SIGCONT to the test's own group cannot wake it.
+func spawnPausable(t testing.TB, args ...string) *process {
+	t.Helper()
+	cmd := exec.Command(must(os.Executable()), args...)
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	return spawnCmd(t, []string{asEbb + "=1"}, cmd)
 }
 
 // wait returns the exit status, which is -1 after a fatal signal.
@@ -156,20 +164,37 @@ func needProgram(t testing.TB, name string) string {
 	return path
 }
 
-var (
-	firstPort  = rand.Int32N(10000)
-	portsTaken atomic.Int32
-)
+// Several runs of these tests share a machine. Each keeps a block of ports to itself, by listening on the first.
+const firstPort, portsInBlock, portBlocks = 20000, 200, 60
+
+var ports struct {
+	sync.Mutex
+	claims    []net.Listener
+	next, end int
+}
 
 // freeAddr is below the range of outgoing ports, so that it is still free when a server restarts.
 func freeAddr() string {
-	for {
-		addr := fmt.Sprint("127.0.0.1:", 20000+(firstPort+portsTaken.Add(1))%10000)
-		if l, err := net.Listen("tcp", addr); err == nil {
+	ports.Lock()
+	defer ports.Unlock()
+	for range 100 * portsInBlock {
+		port, claiming := ports.next, ports.next == ports.end
+		if claiming {
+			port = firstPort + portsInBlock*rand.IntN(portBlocks)
+		} else {
+			ports.next++
+		}
+		l, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port))
+		switch {
+		case err != nil:
+		case claiming:
+			ports.claims, ports.next, ports.end = append(ports.claims, l), port+1, port+portsInBlock
+		default:
 			l.Close()
-			return addr
+			return l.Addr().String()
 		}
 	}
+	panic("no port is free")
 }
 
 func writeFile(t testing.TB, name, text string) string {

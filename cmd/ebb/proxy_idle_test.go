@@ -30,7 +30,7 @@ func TestACallSurvivesAnIdleCloseThatTheProxyHasYetToPassOn(t *testing.T) {
 	backend.Start()
 	t.Cleanup(backend.Close)
 	var addrs proxyAddrs
-	proxy := spawnEbb(t, "proxy", "--json", "--pool", "model", "--backend", backend.URL, "--slots", "2",
+	proxy := spawnPausable(t, "proxy", "--json", "--pool", "model", "--backend", backend.URL, "--slots", "2",
 		"--baseline", freeAddr(), "--relay", freeAddr(), "--http", freeAddr())
 	proxy.firstJSON(&addrs)
 	defer signalAll(syscall.SIGCONT, proxy)

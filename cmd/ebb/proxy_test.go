@@ -175,7 +175,7 @@ func TestAStopWaitsForAProxysWarmUpCall(t *testing.T) {
 	t.Cleanup(backend.Close)
 	pilot := startPilot(t, writeFile(t, "ebb.yaml", modelConfig), transport.Config{})
 	web := freeAddr()
-	proxy := spawnEbb(t, "proxy", "--pool", "model", "--backend", backend.URL, "--slots", "2", "--warmup", "/warm", "--timeout", "1h", "--relay", pilot.Relay, "--http", web)
+	proxy := spawnPausable(t, "proxy", "--pool", "model", "--backend", backend.URL, "--slots", "2", "--warmup", "/warm", "--timeout", "1h", "--relay", pilot.Relay, "--http", web)
 	defer signalAll(syscall.SIGCONT, proxy)
 	eventually(t, "the warm-up", func() bool { return begun.Err() != nil })
 	stop := stopThatNamesACall(t, pilot.Server, web)
@@ -211,7 +211,7 @@ func TestAStopWaitsForACallThatTheProxyHasTakenForHung(t *testing.T) {
 func TestALongOutageLeavesNoHungReplicaReady(t *testing.T) {
 	slowtest.Sweep(t)
 	t.Parallel()
-	server := spawnEbb(t, "server", "--json", "--bootstrap", "--config", writeFile(t, "ebb.yaml", modelConfig), "--data", t.TempDir(),
+	server := spawnPausable(t, "server", "--json", "--bootstrap", "--config", writeFile(t, "ebb.yaml", modelConfig), "--data", t.TempDir(),
 		"--listen", freeAddr(), "--relay-listen", freeAddr(), "--http", freeAddr())
 	var pilot serverAddrs
 	server.firstJSON(&pilot)
