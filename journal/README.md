@@ -13,7 +13,7 @@ One file for each design decision: the problem, what was tried, and what failed.
 - [The handle decides](the-handle-decides.md) how a store's call is treated
 - [The proxy never holds baseline](proxy-never-holds.md), [limits of the front](limits-of-the-front.md), and [a gate is told its interceptors](a-gate-is-told-its-interceptors.md)
 - [Shared VMs in the lab](shared-vms-in-the-lab.md), [where the harvest goes](where-the-harvest-goes.md), and [the simulator's costs](the-simulators-costs.md)
-- [Tests on virtual time, and a quicker CI](ci-on-virtual-time.md)
+- [Tests on virtual time, and a quicker CI](ci-on-virtual-time.md), and [the first real runs of 0.6](real-runs-of-0.6.md)
 
 ## Policy and safeguards
 
