@@ -184,6 +184,17 @@ func TestACopyNeverOutlivesItsSidecar(t *testing.T) {
 	}
 }
 
+// The kernel can leave a process so, if it was being forked while the copy was frozen and thawed.
+func TestACopyWhoseServerIsBornStoppedComesUp(t *testing.T) {
+	p := startBaseline(t)
+	own := freeAddr()
+	_, port, _ := net.SplitHostPort(p.baselineAddr)
+	script := fmt.Sprintf(`sleep 1; %s=%s sh -c 'kill -STOP $$; exec "$0"' "$0" & wait`, asModel, own)
+	spawnEbb(t, "twin", "--pool", "model", "--beside", ":"+port, "--backend", "http://"+own, "--relay", p.pilot.Relay, "--http", freeAddr(),
+		"--", "sh", "-c", script, must(os.Executable()))
+	awaitMore(t, "enhanced replies", &startService(t, transport.Config{}, callOverHTTP, p.pilot.Relay).enhanced, 10)
+}
+
 func TestATwinEndsWithBaseline(t *testing.T) {
 	p, _ := serving(t)
 	p.baseline.end(syscall.SIGKILL)

@@ -72,6 +72,16 @@ func (c *serverCopy) setFrozen(frozen bool) {
 	}
 }
 
+// thawStrays continues a loading copy again. A child that was being forked through both a freeze and a thaw is born stopped.
+func (c *serverCopy) thawStrays() {
+	if c.frozen || c.listens {
+		return
+	}
+	for group := range c.tethers {
+		_ = unix.Kill(-group, unix.SIGCONT)
+	}
+}
+
 func (c *serverCopy) kill() {
 	for group, t := range c.tethers {
 		t.cut()

@@ -92,6 +92,7 @@ func (t *Twin) review() (err error) {
 			t.copy.readThreads(now)
 			t.copy.adoptChildren(now)
 			err = errors.Join(err, t.copy.tie())
+			t.copy.thawStrays()
 		}
 		if limit != t.quota.limit || period != t.quota.period {
 			t.quota = newQuota(now, limit, period)
