@@ -55,7 +55,7 @@ func fillLedgerFrom(t *testing.T, addr string, n int, seed uint64) {
 }
 
 func valueOf(t *testing.T, addr string, args ...string) (report valueReport) {
-	must(0, json.Unmarshal([]byte(expect(t, 0, "", append([]string{"value", "--json", "--server", addr}, args...)...)), &report))
+	must(0, json.Unmarshal([]byte(expect(t, 0, "", append([]string{"value", "--json", "--server", addr, "--timeout", patience.String()}, args...)...)), &report))
 	return report
 }
 
