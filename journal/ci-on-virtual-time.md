@@ -75,6 +75,7 @@ These are on a 32-core VM, with tools installed.
 | `.ci/run`, with other tests beside it, and under 3% stolen | a14384fe | 887 s. One test leaked a goroutine. `lab/sim` under the race detector is the longest stage, with 446 s and 77 CPU minutes. |
 | `go test ./...` from a fresh clone, once built, on two cores with no root | 5e744186 | 141 s, and it passed |
 | The first two turns, frozen half of the time | 18582627 | Four of 13 stages failed, for the ports and the signals above |
-| `.ci/run` from a fresh clone, with about half of the time stolen | 523e6cd7 | It found [a bug of the twin's](bugs/bug-twins-copy-born-stopped.md). |
+| `.ci/run` from a fresh clone, with about half of the time stolen | 523e6cd7 | It found [a bug of the twin's](bugs/bug-twins-copy-born-stopped.md). In `commands-race`, the governor rested one test's plans, which had slowed its raced baseline. The other 13 stages on real processes passed, and I stopped it before the last turn. |
+| `commands-race` with four tests at once in place of eight, and nearly 60% stolen | d2bc9e70 | It passed in 265 s. One pass does not show that the cause is gone. |
 
 **Not shown:** three passes in a row under 15 minutes, a whole run while frozen half of the time, and any run of `bench/realtime`.
