@@ -12,6 +12,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: Baseline p99 on {{ $labels.pool }} has been over 10% above its quiet reference for 10 minutes.
+      - alert: EbbLatencyPromiseBroken
+        expr: max by (endpoint) (ebb_endpoint_promise{standing="broken"}) == 1
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: Extra work has raised p99 of {{ $labels.endpoint }} by over 10% in the last ten minutes.
       - alert: EbbExtraWorkAfterStop
         # The gates' own counters catch one that the controller cannot hear. It takes their last two scrapes.
         expr: |

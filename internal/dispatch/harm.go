@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/base/oldguards"
 	"github.com/lanternfeed/ebb/internal/client/choose"
 	"github.com/lanternfeed/ebb/internal/control/governor"
 	"github.com/lanternfeed/ebb/internal/control/meter"
@@ -34,6 +35,7 @@ type harm struct {
 	inbox   *meter.Merger
 	// scope is nil until a client has reported.
 	scope *governor.Scope
+	trial cellTrial
 	tails tails
 	// plans are those that the clients have reported, each with its present version last.
 	plans     []*planVersion
@@ -65,9 +67,11 @@ func (c *Cell) hearBaselines(h *harm, r *pb.ClientReport) {
 	}
 	if h.scope == nil {
 		h.inbox, h.scope, h.tails, h.steppedAt = meter.NewMerger(0), governor.NewCell(harmLag), tails{}, c.now
-		h.asksUntil = c.now.Add(askFor)
+		h.scope.OnlyHosts = !oldguards.On("probes")
+		h.trial, h.asksUntil = c.newTrial(h.service), c.now.Add(askFor)
 	}
 	h.heardAt = c.now
+	c.hearSlices(&h.trial, r)
 	c.takeCuts(h, r.Cuts)
 	c.takeOver(h, r.Saved)
 	h.inbox.AddClient(r)
@@ -80,6 +84,7 @@ func (c *Cell) hearBaselines(h *harm, r *pb.ClientReport) {
 
 // govern takes the governor's step, if that is due, and tells the clients what they need to know.
 func (c *Cell) govern(h *harm) {
+	c.runTrial(h)
 	elapsed := c.now.Sub(h.steppedAt)
 	if h.scope == nil || elapsed < harmStep {
 		return
@@ -87,10 +92,14 @@ func (c *Cell) govern(h *harm) {
 	h.steppedAt = c.now
 	endpoints := h.inbox.Drain().GetClients().GetEndpoints()
 	c.followPlans(h, endpoints)
-	h.scope.Advance(governor.Step{Elapsed: elapsed, Covered: elapsed, Endpoints: endpoints, Hosts: c.reservedHosts()})
+	var hosts *governor.Hosts
+	if oldguards.On("hosts") {
+		hosts = c.reservedHosts()
+	}
+	h.scope.Advance(governor.Step{Elapsed: elapsed, Covered: elapsed, Endpoints: endpoints, Hosts: hosts})
 
 	h.tails.learn(c.now, endpoints, c.busiest())
-	terms := &pb.CellTerms{Cuts: h.scope.Cuts(), Troubled: h.scope.Troubled(), Cutoffs: h.tails.tell(c.now)}
+	terms := &pb.CellTerms{Cuts: h.scope.Cuts(), Troubled: h.scope.Troubled(), Cutoffs: h.tails.tell(c.now), Trial: h.trial.Terms(), Verdicts: c.verdicts(&h.trial)}
 	c.sign(h, terms.Cuts)
 	if c.now.Sub(h.heardAt) >= awayAfter {
 		h.asksUntil = c.now.Add(askFor)

@@ -22,7 +22,7 @@ const (
 
 // save returns what a successor should know, encoded. If room is short, the levels go first, then the cutoffs, and then the cuts' evidence.
 func (c *Cell) save(h *harm) []byte {
-	saved := &pb.SavedCell{Name: c.cfg.Name, Scope: h.scope.Save(), Cutoffs: h.tails.save()}
+	saved := &pb.SavedCell{Name: c.cfg.Name, Scope: h.scope.Save(), Cutoffs: h.tails.save(), Levels: h.trial.Save()}
 	over := func() bool { return proto.Size(saved) > usualSaved }
 	for s := saved.Scope; len(s.Signals) > 0 && over(); {
 		s.Signals = s.Signals[:len(s.Signals)/2]
@@ -144,6 +144,7 @@ func (c *Cell) takeOver(h *harm, encoded []byte) {
 	if proto.Unmarshal(encoded, &saved) == nil && saved.Name == c.cfg.Name {
 		h.scope.Restore(saved.Scope)
 		h.tails.restore(c.now, saved.Cutoffs)
+		h.trial.Restore(saved.Levels)
 		h.asksUntil = c.now
 	}
 }

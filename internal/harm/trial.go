@@ -9,8 +9,6 @@
 //
 // A [Promise] uses the same coin to say what extra work does to p99 and the median.
 //
-// Nothing in the product calls it yet: bench/patches/trial.patch has the wiring.
-//
 // Nothing here does I/O or reads a clock, and the coins follow from a seed.
 package harm
 

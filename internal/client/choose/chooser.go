@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/harm"
 )
 
 // Chooser decides for one client. Renew, Capacity and SetClock must not be
@@ -34,6 +35,7 @@ type view struct {
 	ceilings *ceilings
 	tails    ownTails
 	cuts     cuts // the leader's
+	trial    harm.Schedule
 	// noCell stands in for a dispatcher's terms. It has the cuts of all cells, since the client may be in any.
 	noCell cellView
 	// The lease's clock read unixMs at unixAt.
@@ -68,7 +70,7 @@ func NewChooser(seed uint64) *Chooser {
 func (c *Chooser) Renew(now mono.Time, terms *Compiled, expires mono.Time) {
 	old := c.view.Load()
 	v := *old
-	v.terms, v.expires = terms, expires
+	v.terms, v.expires, v.trial = terms, expires, scheduleOf(terms.terms.Trial)
 	if old.terms != nil && old.expires.Sub(now) < staleLeft {
 		v.staleUntil = now.Add(staleAfter)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/base/spelling"
+	"github.com/lanternfeed/ebb/internal/harm"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -59,6 +60,7 @@ type cellView struct {
 	expires mono.Time
 	// formerEnds is until when cuts may stand in for those of a dispatcher that has just taken over.
 	formerEnds mono.Time
+	trial      harm.Schedule
 }
 
 // SetCell installs the terms of the client's dispatcher, if they are not nil. It may be called beside any other method.
@@ -66,7 +68,7 @@ func (c *Chooser) SetCell(now mono.Time, terms *pb.CellTerms) {
 	if terms == nil {
 		return
 	}
-	next := &cellView{terms, c.cellAt(now).cuts.renew(terms.Cuts), now.Add(CellTermsLast), now.Add(CellTermsLast)}
+	next := &cellView{terms, c.cellAt(now).cuts.renew(terms.Cuts), now.Add(CellTermsLast), now.Add(CellTermsLast), scheduleOf(terms.Trial)}
 	if old := c.cell.Load(); terms.WantsSaved && len(terms.Cuts) == 0 {
 		if old == nil {
 			next.cuts = c.cellAt(now).cuts
@@ -125,6 +127,8 @@ func (r *round) passChance(endpoint string, plan int) float64 {
 	if r.spentPlans&(1<<plan) != 0 {
 		return 0
 	} else if r.cutPlans&(1<<plan) != 0 {
+		cell, fleet := r.doses(plan)
+		chance = max(min(cell, fleet, 1), 0)
 		r.cutsOf(endpoint, plan, func(c cut) { chance *= min(max(c.Share, 0), 1) })
 	}
 	return chance

@@ -39,7 +39,7 @@ func (c *Chooser) second(now mono.Time, in *Input, rnd uint64, first *Decision, 
 	if c.decide(now, in, rnd, first, &d); namesBoth {
 		d.Assignment = d.Assignment.After(&first.Assignment)
 	}
-	if first.Plan != nil {
+	if d.Trial = first.Trial; first.Plan != nil {
 		d.Passed, d.PassedClass = first.Plan, first.Class
 	}
 	if d.Plan == nil && d.Reason != Holdout {
@@ -62,7 +62,7 @@ func (c *Chooser) decide(now mono.Time, in *Input, rnd uint64, first, d *Decisio
 	var r round
 	r.view, r.now, r.dice, r.second = v, now, dice(rnd), first != nil
 	r.cell = c.cellAt(now)
-	d.Cell = r.cell.terms
+	d.Cell, d.Trial.UnixMs = r.cell.terms, v.clockMs(now)
 	if len(v.terms.plans) <= fewPlans {
 		r.bid.Options = make([]Option, fewPlans)
 	} else {

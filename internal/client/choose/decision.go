@@ -126,6 +126,7 @@ type Decision struct {
 	// SafeCutoff is what baseline's tail is counted against, or 0.
 	SafeCutoff  time.Duration
 	QuietPeriod QuietPeriod
+	Trial       Trial
 
 	// wholeChance says that the token compares this request with some that never ask for a booking.
 	wholeChance bool

@@ -12,10 +12,11 @@ import (
 // with baseline, so that it runs however many the live plans want, and takes none from them.
 func (r *round) assign(d *Decision, endpoint string) {
 	r.noteCuts(endpoint)
+	r.noteTrials()
 	plan, reason := r.winner()
 	if !r.dice.roll(r.ceilings.admit(r.bid.Segment, plan)) {
 		plan, reason, d.About = -1, Ramping, r.terms.plans[plan].Name
-	} else if plan >= 0 && !r.passes(endpoint, plan) {
+	} else if r.enroll(d, plan); plan >= 0 && !r.passes(endpoint, plan) {
 		plan, reason, d.About = -1, Throttled, r.terms.plans[plan].Name
 	}
 	dark := -1

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/base/oldguards"
 )
 
 // Stalls is what a process has seen of its own lateness, as under a CPU quota or beside a busy neighbor.
@@ -60,7 +61,7 @@ func (c *stallClass) left(now mono.Time) time.Duration { return c.recovery - max
 
 // share is the part of the requests with a cutoff that may be considered for a plan. s may be nil.
 func (s *Stalls) share(now mono.Time, cutoff time.Duration) float64 {
-	if s == nil {
+	if s == nil || !oldguards.On("starved") {
 		return 1
 	}
 	i := 0

@@ -28,5 +28,8 @@ func Describe(c *pb.CutStatus) string {
 	case stateNames[growing]:
 		next = "That came and went with extra work. More is now being tried."
 	}
-	return fmt.Sprintf("on endpoint %q %s. %s %s", c.Endpoint, where, c.Evidence, next)
+	if c.Endpoint != "" {
+		where = fmt.Sprintf("on endpoint %q %s", c.Endpoint, where)
+	}
+	return fmt.Sprintf("%s. %s %s", where, c.Evidence, next)
 }

@@ -21,6 +21,8 @@ type Scope struct {
 	hosts             *signal
 	losses            []hostLoss // the latest, oldest first
 	checksFirstLevels bool
+	// OnlyHosts leaves endpoints' latency and failures to the trial.
+	OnlyHosts bool
 	// credit is the time that probes for bystanders may still take.
 	credit time.Duration
 	// services has the latest step of each. It is nil except in [Across].
@@ -76,9 +78,9 @@ func (s *Scope) Advance(step Step) (urgent bool) {
 		}
 	}
 	observe(s.hosts, s.starvation(elapsed, step.Hosts))
-	urgent = s.checkFirstLevels() || urgent
+	urgent = !s.OnlyHosts && s.checkFirstLevels() || urgent
 	for e, g := range s.signals() {
-		urgent = g.probe == nil && s.answer(e, g) || urgent
+		urgent = g.probe == nil && (e == nil || !s.OnlyHosts) && s.answer(e, g) || urgent
 	}
 	s.raise(step)
 	return urgent
@@ -208,7 +210,7 @@ func (s *Scope) Deepest(plan string) float64 {
 
 // Troubled lists the endpoints whose trouble the scope is dealing with. One that has no plans can deal with none.
 func (s *Scope) Troubled() (names []string) {
-	if !slices.ContainsFunc(s.works, (*work).active) {
+	if s.OnlyHosts || !slices.ContainsFunc(s.works, (*work).active) {
 		return nil
 	}
 	for e, g := range s.signals() {

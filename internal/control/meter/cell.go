@@ -47,8 +47,9 @@ func (m *cellMeter) note(d *choose.Decision) {
 }
 
 // countBaseline counts a request's baseline in t, which is for the leader, and for the dispatcher too.
-func (c *Client) countBaseline(t *clientTally, in *choose.Input, d *choose.Decision, ending choose.Reason, took time.Duration, failed bool) *endpointTally {
-	endpoint := in.MeasuredAs()
+func (c *Client) countBaseline(t *clientTally, in *choose.Input, d *choose.Decision, ending choose.Reason, went timing) *endpointTally {
+	endpoint, took, failed := in.MeasuredAs(), went.took, went.failed
+	t.slices.count(in, d, went, true)
 	e := entry(&t.endpoints, endpoint, t.roomFor(endpoint))
 	e.count(d, ending, took, in.Units(), failed)
 	e.inCells = e.inCells || d.Cell != nil
@@ -56,11 +57,13 @@ func (c *Client) countBaseline(t *clientTally, in *choose.Input, d *choose.Decis
 		e.inTrouble = true
 	}
 	c.cell.note(d)
-	if earned := c.cell.earned.Load(); earned < mostEarned && (d.Plan != nil || failed || slices.ContainsFunc(d.Cell.GetCuts(), isProbe)) {
+	if earned := c.cell.earned.Load(); earned < mostEarned && (d.Plan != nil || failed || d.Cell.GetTrial().GetTesting() || slices.ContainsFunc(d.Cell.GetCuts(), isProbe)) {
 		c.cell.earned.Store(earned + 1)
 	}
 	s := stripe.Lock(&c.cell.tallies)
 	s.Value.requests++
+	s.Value.slices.count(in, d, went, false)
+	s.Value.unixMs = d.Trial.UnixMs + (took + went.held).Milliseconds()
 	inCell := entry(&s.Value.endpoints, endpoint, s.Value.roomFor(endpoint))
 	inCell.count(d, ending, took, in.Units(), failed)
 	inCell.noteVersions(d.Terms)

@@ -42,7 +42,7 @@ func (c *Client) Observe(in *choose.Input, d choose.Decision, baselineTook time.
 	defer s.Unlock()
 	t := &s.Value
 	c.count(t, in, &d, ending)
-	e := c.countBaseline(t, in, &d, ending, baselineTook, false)
+	e := c.countBaseline(t, in, &d, ending, timing{took: baselineTook, held: addedWait})
 	e.periods.add(d.QuietPeriod, baselineTook)
 	if d.Plan != nil {
 		e.addedWait.Add(addedWait)
@@ -74,7 +74,7 @@ func (c *Client) Failed(in *choose.Input, d choose.Decision, ending choose.Reaso
 	s := stripe.Lock(&c.tallies)
 	defer s.Unlock()
 	s.Value.failed++
-	c.countBaseline(&s.Value, in, &d, ending, 0, true)
+	c.countBaseline(&s.Value, in, &d, ending, timing{failed: true})
 	c.count(&s.Value, in, &d, ending)
 }
 
@@ -107,6 +107,7 @@ func drain(tallies *stripe.Set[clientTally], span time.Duration) *pb.ClientRepor
 		if all == nil {
 			all = t
 		} else if t.requests > 0 || len(t.troubles.keys) > 0 {
+			all.unixMs = max(all.unixMs, t.unixMs)
 			all.merge(t.report())
 		}
 	}

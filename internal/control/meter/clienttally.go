@@ -27,6 +27,9 @@ type clientTally struct {
 	offers    offerSample
 	troubles  troubles
 	cuts      cutTable
+	slices    Slices
+	// unixMs is when the latest request ended. Only the dispatcher is told.
+	unixMs int64
 	// cell is the terms that the client last had from its dispatcher, or nil.
 	cell *pb.CellTerms
 }
@@ -78,6 +81,7 @@ func (t *clientTally) merge(r *pb.ClientReport) {
 	}
 	t.placeFailures(r)
 	t.cuts.merge(r.Cuts)
+	t.slices.Merge(r.Slices)
 	for _, e := range r.Endings {
 		if e.Reason < uint32(choose.Reasons) && e.Count <= r.Requests && len(e.Segment) <= MaxName && len(e.Plan) <= MaxName {
 			into := findOrAdd(&t.endings, endingKey{e.Segment, e.Plan, choose.Reason(e.Reason)}, maxEndings)
@@ -154,6 +158,7 @@ func soundOffer(o *pb.Offer) bool {
 // report hands over t's memory, so t must not be used again.
 func (t *clientTally) report() *pb.ClientReport {
 	t.cuts.merge(t.cell.GetCuts())
+	t.cuts.merge(t.cell.GetVerdicts())
 	return &pb.ClientReport{
 		ClientSeconds:  t.seconds,
 		BacklogSeconds: t.backlog,
@@ -162,6 +167,8 @@ func (t *clientTally) report() *pb.ClientReport {
 		Troubles:       t.troubles.report(),
 		Offers:         t.offers.kept,
 		Cuts:           t.cuts.report(),
+		Slices:         t.slices.report(),
+		UnixMs:         t.unixMs,
 		Endpoints:      list(&t.endpoints, reportEndpoint),
 		Zones:          list(&t.zones, reportZone),
 		Endings: list(&t.endings, func(k endingKey, e *endingTally) *pb.EndingCount {

@@ -19,6 +19,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/control/market"
 	"github.com/lanternfeed/ebb/internal/control/meter"
 	"github.com/lanternfeed/ebb/internal/control/tail"
+	"github.com/lanternfeed/ebb/internal/control/trial"
 	"github.com/lanternfeed/ebb/internal/ops/config"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -87,6 +88,7 @@ type Brain struct {
 	values    values
 	frontEnds frontEndTest
 	scope     *governor.Scope
+	trial     *trial.Runner
 	// forOthers is what holds the plans back for their harm to other services.
 	forOthers governor.Held
 	// cellCuts has what clients told of their cells' cuts in each of the last few steps.
@@ -129,6 +131,7 @@ func New(cfg *config.Config, saved *pb.PolicyState, now mono.Time, seed uint64) 
 		values:    values{adopted: map[valueKey]value{}, withdrawn: withdrawals{}},
 		frontEnds: newFrontEndTest(),
 		scope:     governor.NewScope(reportCovers),
+		trial:     trial.ForFleet(seed),
 		learnedAt: now, savedAt: now, resumedAt: now,
 		tickAt: now.Add(time.Duration(random.Int64N(int64(tick)))),
 	}
@@ -222,6 +225,7 @@ func (b *Brain) command(now mono.Time, cut bool) {
 func (b *Brain) Report(now mono.Time, r *pb.Report) {
 	names := b.learnTails(now, r.GetClients())
 	b.inbox.Add(respelt(r, names))
+	b.trial.Hear(r.GetClients())
 }
 
 // Gates takes the whole list of live gates. It keeps the slice.
@@ -248,6 +252,7 @@ func (b *Brain) Advance(now mono.Time) Output {
 		b.learn(now, elapsed)
 		b.learnedAt, b.stale = now, true
 	}
+	b.runTrial(now)
 	if now >= b.tickAt {
 		b.values.adopt()
 		b.tickAt = now.Add(tick)

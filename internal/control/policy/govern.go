@@ -3,9 +3,11 @@ package policy
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/oldguards"
 	"github.com/lanternfeed/ebb/internal/base/spelling"
 	"github.com/lanternfeed/ebb/internal/client/choose"
 	"github.com/lanternfeed/ebb/internal/control/governor"
@@ -42,7 +44,10 @@ func (b *Brain) HoldForOthers(held governor.Held, urgent bool) {
 
 // fleetCuts returns the leader's cuts. Of two on one plan and endpoint, the deeper holds.
 func (b *Brain) fleetCuts() []*pb.CutStatus {
-	all := b.scope.Cuts()
+	var all []*pb.CutStatus
+	if oldguards.On("fleet") {
+		all = b.scope.Cuts()
+	}
 	for _, c := range b.forOthers.Cuts {
 		if i := slices.IndexFunc(all, func(own *pb.CutStatus) bool { return own.Plan == c.Plan && own.Endpoint == c.Endpoint }); i < 0 {
 			all = append(all, c)
@@ -68,6 +73,9 @@ func (b *Brain) unguarded() bool { return b.frontEnds.unixMs == 0 }
 // cutTo is the attempts a second that the leader's cuts leave a plan. Clients of version 0.3 obey
 // only its toll, so while it has any, a cut on one endpoint must hold on all.
 func (b *Brain) cutTo(p *plan) float64 {
+	if !oldguards.On("fleet") {
+		return math.Inf(1)
+	}
 	if p.olderFor > 0 {
 		return b.scope.Deepest(p.Name)
 	}
@@ -111,7 +119,7 @@ func (b *Brain) cuts() []*pb.CutStatus {
 	local := slices.Concat(b.cellCuts...)
 	slices.Reverse(local)
 	slices.SortStableFunc(local, byScope)
-	own := b.fleetCuts()
+	own := append(b.fleetCuts(), b.trial.Convicted()...)
 	for _, p := range b.plans {
 		if p.allowance.Harms() {
 			own = append(own, b.scope.Slowdowns(p.Name)...)

@@ -48,7 +48,7 @@ func (b *Brain) save(now mono.Time) *pb.PolicyState {
 	s := &pb.PolicyState{
 		Format: stateFormat, Terms: b.out.Terms, ConfigDigest: b.cfg.Digest, Limit: b.limit,
 		Clients: b.traffic.clients, NextTickS: b.tickAt.Sub(now).Seconds(),
-		Crowded: b.traffic.crowded, RoundOwed: b.frontEnds.unfinished(),
+		Crowded: b.traffic.crowded, RoundOwed: b.frontEnds.unfinished(), Levels: b.trial.Save(),
 	}
 	for _, name := range slices.Sorted(maps.Keys(b.endpoints)) {
 		if saved := b.endpoints[name].Save(now, name); saved != nil {
@@ -68,6 +68,7 @@ func (b *Brain) restore(now mono.Time, s *pb.PolicyState) {
 		b.frontEnds.owed = roundPeriods
 	}
 	b.restrain(now, BelongingsIn(s))
+	b.trial.Restore(s.Levels)
 	if len(s.Governor.GetSignals()) > 0 {
 		b.traffic.heard = forgetAfter // Baseline has been measured already.
 	}

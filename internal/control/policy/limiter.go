@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/base/oldguards"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -70,7 +71,9 @@ func (b *Brain) limitHarm(now mono.Time, elapsed time.Duration, r *pb.Report) {
 			b.frontEnds.startOver()
 		}
 	}
-	b.planQuietPeriods(now, elapsed)
+	if oldguards.On("quiet") {
+		b.planQuietPeriods(now, elapsed)
+	}
 }
 
 // mostUsed is the largest share of any pool that extra work is asking for. A cut of all pools

@@ -37,7 +37,7 @@ func (b *Brain) Status(now mono.Time) *pb.PolicyStatus {
 		s.Endpoints = append(s.Endpoints, &pb.EndpointStatus{
 			Name: name, BaselineP50Ms: millis(t.Present.P50), BaselineP99Ms: millis(t.Present.P99),
 			CutoffMs:       float64(named(b.out.Terms.GetEndpoints(), name).GetCutoffUs()) / 1e3,
-			AddedWaitP50Ms: millis(t.Wait.Quantile(0.5)), AddedWaitP99Ms: millis(t.Wait.Quantile(0.99)),
+			AddedWaitP50Ms: millis(t.Wait.Quantile(0.5)), AddedWaitP99Ms: millis(t.Wait.Quantile(0.99)), Promise: b.trial.Promise(name),
 		})
 	}
 	for _, p := range b.pools {

@@ -44,6 +44,9 @@ func (b *Brain) price(now mono.Time) *pb.Terms {
 // draft returns terms with everything but prices.
 func (b *Brain) draft(now mono.Time) *pb.Terms {
 	t := &pb.Terms{Stopped: b.stopped, UserHoldout: b.cfg.Measure.UserHoldout, QuietPeriods: b.frontEnds.periods(), Cuts: b.fleetCuts(), CellCuts: b.keptCellCuts()}
+	if !b.unguarded() {
+		t.Trial = b.trial.Terms()
+	}
 	rate := max(b.traffic.rate(), 1e-9)
 	t.SampleRate = min(b.portion.Tokens*b.cfg.Measure.MaxTokensPerSecond/rate, 1)
 	t.SurveyRate = min(b.portion.Sample*surveysPerSecond/rate, 1)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/base/oldguards"
 )
 
 // This file, health.go and garbage.go hold the reasons for which a gate leaves a free core unused.
@@ -44,7 +45,7 @@ func (q *quiet) plan(now mono.Time, r *rand.Rand) {
 func (q *quiet) advance(now mono.Time, servesBaseline bool, r *rand.Rand) mono.Time {
 	switch {
 	case now < q.until:
-	case q.on || !servesBaseline:
+	case q.on || !servesBaseline || !oldguards.On("gatequiet"):
 		q.plan(now, r)
 	default:
 		q.on, q.until = true, now.Add(quietPeriod)
@@ -105,5 +106,8 @@ func (s *starvation) observe(now mono.Time, loss float64) {
 }
 
 func (s *starvation) share() float64 {
+	if oldguards.On("nogatecut") {
+		return 1
+	}
 	return min(max((starvedFully-s.loss)/(starvedFully-starvedFrom), starvedShare), 1)
 }

@@ -45,7 +45,7 @@ func New(s *pb.ClusterStatus) View {
 		Cluster: fmt.Sprintf("Leader %s (epoch %d). Relays %d, clients %d, gates %d. Next tick in %.0f s.",
 			s.GetLeader(), s.GetEpoch(), s.GetRelays(), s.GetClients(), s.GetGates(), p.GetNextTickS()),
 	}
-	for _, t := range []Table{services(s), latency(p), endpoints(p), plans(p), resources(p), zones(s), zonePools(p), stores(p), caps(p), endings(p)} {
+	for _, t := range []Table{services(s), promises(p), latency(p), endpoints(p), plans(p), resources(p), zones(s), zonePools(p), stores(p), caps(p), endings(p)} {
 		if len(t.Rows) > 0 {
 			v.Tables = append(v.Tables, t)
 		}

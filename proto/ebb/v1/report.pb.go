@@ -100,8 +100,11 @@ type ClientReport struct {
 	// As in CellTerms. Only a report to a dispatcher has it.
 	Saved []byte `protobuf:"bytes,60,opt,name=saved,proto3" json:"saved,omitempty"`
 	// Only one client's own report has these: its work in pools that have no gates, and the endpoints whose baselines read each store.
-	Pools         []*PoolReport  `protobuf:"bytes,20,rep,name=pools,proto3" json:"pools,omitempty"`
-	Stores        []*StoreReport `protobuf:"bytes,21,rep,name=stores,proto3" json:"stores,omitempty"`
+	Pools  []*PoolReport  `protobuf:"bytes,20,rep,name=pools,proto3" json:"pools,omitempty"`
+	Stores []*StoreReport `protobuf:"bytes,21,rep,name=stores,proto3" json:"stores,omitempty"`
+	Slices []*SliceReport `protobuf:"bytes,80,rep,name=slices,proto3" json:"slices,omitempty"`
+	// The clock that numbers them, as the client last read it. Only a report to a dispatcher has it.
+	UnixMs        int64 `protobuf:"varint,81,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -241,6 +244,288 @@ func (x *ClientReport) GetStores() []*StoreReport {
 	return nil
 }
 
+func (x *ClientReport) GetSlices() []*SliceReport {
+	if x != nil {
+		return x.Slices
+	}
+	return nil
+}
+
+func (x *ClientReport) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
+// SliceReport is the requests of one harm.Slice, in the cells that are testing or in the others.
+type SliceReport struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Slice   int64                  `protobuf:"varint,1,opt,name=slice,proto3" json:"slice,omitempty"`
+	Testing bool                   `protobuf:"varint,2,opt,name=testing,proto3" json:"testing,omitempty"`
+	// The seed of those cells' trial if there is only one, 1 if there are several, and 0 if there is none.
+	Cell     uint64 `protobuf:"fixed64,3,opt,name=cell,proto3" json:"cell,omitempty"`
+	Requests uint64 `protobuf:"varint,4,opt,name=requests,proto3" json:"requests,omitempty"`
+	// The longest that any of them could have been held.
+	CutoffMs      int64            `protobuf:"varint,5,opt,name=cutoff_ms,json=cutoffMs,proto3" json:"cutoff_ms,omitempty"`
+	Endpoints     []*SliceEndpoint `protobuf:"bytes,6,rep,name=endpoints,proto3" json:"endpoints,omitempty"`
+	Plans         []*SlicePlan     `protobuf:"bytes,7,rep,name=plans,proto3" json:"plans,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SliceReport) Reset() {
+	*x = SliceReport{}
+	mi := &file_ebb_v1_report_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SliceReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SliceReport) ProtoMessage() {}
+
+func (x *SliceReport) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_report_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SliceReport.ProtoReflect.Descriptor instead.
+func (*SliceReport) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SliceReport) GetSlice() int64 {
+	if x != nil {
+		return x.Slice
+	}
+	return 0
+}
+
+func (x *SliceReport) GetTesting() bool {
+	if x != nil {
+		return x.Testing
+	}
+	return false
+}
+
+func (x *SliceReport) GetCell() uint64 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
+func (x *SliceReport) GetRequests() uint64 {
+	if x != nil {
+		return x.Requests
+	}
+	return 0
+}
+
+func (x *SliceReport) GetCutoffMs() int64 {
+	if x != nil {
+		return x.CutoffMs
+	}
+	return 0
+}
+
+func (x *SliceReport) GetEndpoints() []*SliceEndpoint {
+	if x != nil {
+		return x.Endpoints
+	}
+	return nil
+}
+
+func (x *SliceReport) GetPlans() []*SlicePlan {
+	if x != nil {
+		return x.Plans
+	}
+	return nil
+}
+
+// SliceEndpoint is a harm.Endpoint.
+type SliceEndpoint struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Times    *Sketch                `protobuf:"bytes,2,opt,name=times,proto3" json:"times,omitempty"`
+	Failed   uint64                 `protobuf:"varint,3,opt,name=failed,proto3" json:"failed,omitempty"`
+	Sizes    float64                `protobuf:"fixed64,4,opt,name=sizes,proto3" json:"sizes,omitempty"`
+	LogSizes float64                `protobuf:"fixed64,5,opt,name=log_sizes,json=logSizes,proto3" json:"log_sizes,omitempty"`
+	// Only a report to the leader has this.
+	Replies       *Sketch `protobuf:"bytes,6,opt,name=replies,proto3" json:"replies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SliceEndpoint) Reset() {
+	*x = SliceEndpoint{}
+	mi := &file_ebb_v1_report_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SliceEndpoint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SliceEndpoint) ProtoMessage() {}
+
+func (x *SliceEndpoint) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_report_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SliceEndpoint.ProtoReflect.Descriptor instead.
+func (*SliceEndpoint) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SliceEndpoint) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SliceEndpoint) GetTimes() *Sketch {
+	if x != nil {
+		return x.Times
+	}
+	return nil
+}
+
+func (x *SliceEndpoint) GetFailed() uint64 {
+	if x != nil {
+		return x.Failed
+	}
+	return 0
+}
+
+func (x *SliceEndpoint) GetSizes() float64 {
+	if x != nil {
+		return x.Sizes
+	}
+	return 0
+}
+
+func (x *SliceEndpoint) GetLogSizes() float64 {
+	if x != nil {
+		return x.LogSizes
+	}
+	return 0
+}
+
+func (x *SliceEndpoint) GetReplies() *Sketch {
+	if x != nil {
+		return x.Replies
+	}
+	return nil
+}
+
+type SlicePlan struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Plan    string                 `protobuf:"bytes,1,opt,name=plan,proto3" json:"plan,omitempty"`
+	Version string                 `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"`
+	// The requests that won it, and the sum of the doses that the other trial left them.
+	Wanted  uint64  `protobuf:"varint,3,opt,name=wanted,proto3" json:"wanted,omitempty"`
+	Allowed float64 `protobuf:"fixed64,4,opt,name=allowed,proto3" json:"allowed,omitempty"`
+	// Of all its stages, for each unit of size.
+	CostMs float64 `protobuf:"fixed64,5,opt,name=cost_ms,json=costMs,proto3" json:"cost_ms,omitempty"`
+	// It runs wholly on replicas.
+	Apart         bool `protobuf:"varint,6,opt,name=apart,proto3" json:"apart,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SlicePlan) Reset() {
+	*x = SlicePlan{}
+	mi := &file_ebb_v1_report_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SlicePlan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SlicePlan) ProtoMessage() {}
+
+func (x *SlicePlan) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_report_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SlicePlan.ProtoReflect.Descriptor instead.
+func (*SlicePlan) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SlicePlan) GetPlan() string {
+	if x != nil {
+		return x.Plan
+	}
+	return ""
+}
+
+func (x *SlicePlan) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+func (x *SlicePlan) GetWanted() uint64 {
+	if x != nil {
+		return x.Wanted
+	}
+	return 0
+}
+
+func (x *SlicePlan) GetAllowed() float64 {
+	if x != nil {
+		return x.Allowed
+	}
+	return 0
+}
+
+func (x *SlicePlan) GetCostMs() float64 {
+	if x != nil {
+		return x.CostMs
+	}
+	return 0
+}
+
+func (x *SlicePlan) GetApart() bool {
+	if x != nil {
+		return x.Apart
+	}
+	return false
+}
+
 // Trouble counts the requests whose plan failed, or could not be sent, for one cause.
 type Trouble struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -256,7 +541,7 @@ type Trouble struct {
 
 func (x *Trouble) Reset() {
 	*x = Trouble{}
-	mi := &file_ebb_v1_report_proto_msgTypes[2]
+	mi := &file_ebb_v1_report_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -268,7 +553,7 @@ func (x *Trouble) String() string {
 func (*Trouble) ProtoMessage() {}
 
 func (x *Trouble) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[2]
+	mi := &file_ebb_v1_report_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -281,7 +566,7 @@ func (x *Trouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trouble.ProtoReflect.Descriptor instead.
 func (*Trouble) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{2}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Trouble) GetPlan() string {
@@ -322,7 +607,7 @@ type TroubleText struct {
 
 func (x *TroubleText) Reset() {
 	*x = TroubleText{}
-	mi := &file_ebb_v1_report_proto_msgTypes[3]
+	mi := &file_ebb_v1_report_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -334,7 +619,7 @@ func (x *TroubleText) String() string {
 func (*TroubleText) ProtoMessage() {}
 
 func (x *TroubleText) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[3]
+	mi := &file_ebb_v1_report_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -347,7 +632,7 @@ func (x *TroubleText) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TroubleText.ProtoReflect.Descriptor instead.
 func (*TroubleText) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{3}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TroubleText) GetText() string {
@@ -390,7 +675,7 @@ type EndpointReport struct {
 
 func (x *EndpointReport) Reset() {
 	*x = EndpointReport{}
-	mi := &file_ebb_v1_report_proto_msgTypes[4]
+	mi := &file_ebb_v1_report_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -402,7 +687,7 @@ func (x *EndpointReport) String() string {
 func (*EndpointReport) ProtoMessage() {}
 
 func (x *EndpointReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[4]
+	mi := &file_ebb_v1_report_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -415,7 +700,7 @@ func (x *EndpointReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndpointReport.ProtoReflect.Descriptor instead.
 func (*EndpointReport) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{4}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *EndpointReport) GetName() string {
@@ -516,7 +801,7 @@ type PlanCount struct {
 
 func (x *PlanCount) Reset() {
 	*x = PlanCount{}
-	mi := &file_ebb_v1_report_proto_msgTypes[5]
+	mi := &file_ebb_v1_report_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -528,7 +813,7 @@ func (x *PlanCount) String() string {
 func (*PlanCount) ProtoMessage() {}
 
 func (x *PlanCount) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[5]
+	mi := &file_ebb_v1_report_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -541,7 +826,7 @@ func (x *PlanCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanCount.ProtoReflect.Descriptor instead.
 func (*PlanCount) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{5}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PlanCount) GetPlan() string {
@@ -612,7 +897,7 @@ type QuietReport struct {
 
 func (x *QuietReport) Reset() {
 	*x = QuietReport{}
-	mi := &file_ebb_v1_report_proto_msgTypes[6]
+	mi := &file_ebb_v1_report_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -624,7 +909,7 @@ func (x *QuietReport) String() string {
 func (*QuietReport) ProtoMessage() {}
 
 func (x *QuietReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[6]
+	mi := &file_ebb_v1_report_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -637,7 +922,7 @@ func (x *QuietReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuietReport.ProtoReflect.Descriptor instead.
 func (*QuietReport) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{6}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *QuietReport) GetStartMs() int64 {
@@ -678,7 +963,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_ebb_v1_report_proto_msgTypes[7]
+	mi := &file_ebb_v1_report_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -690,7 +975,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[7]
+	mi := &file_ebb_v1_report_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -703,7 +988,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{7}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Offer) GetWeight() float32 {
@@ -787,7 +1072,7 @@ type OfferedPlan struct {
 
 func (x *OfferedPlan) Reset() {
 	*x = OfferedPlan{}
-	mi := &file_ebb_v1_report_proto_msgTypes[8]
+	mi := &file_ebb_v1_report_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -799,7 +1084,7 @@ func (x *OfferedPlan) String() string {
 func (*OfferedPlan) ProtoMessage() {}
 
 func (x *OfferedPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[8]
+	mi := &file_ebb_v1_report_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -812,7 +1097,7 @@ func (x *OfferedPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferedPlan.ProtoReflect.Descriptor instead.
 func (*OfferedPlan) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{8}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *OfferedPlan) GetName() string {
@@ -852,7 +1137,7 @@ type EndingCount struct {
 
 func (x *EndingCount) Reset() {
 	*x = EndingCount{}
-	mi := &file_ebb_v1_report_proto_msgTypes[9]
+	mi := &file_ebb_v1_report_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -864,7 +1149,7 @@ func (x *EndingCount) String() string {
 func (*EndingCount) ProtoMessage() {}
 
 func (x *EndingCount) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[9]
+	mi := &file_ebb_v1_report_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -877,7 +1162,7 @@ func (x *EndingCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndingCount.ProtoReflect.Descriptor instead.
 func (*EndingCount) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{9}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *EndingCount) GetSegment() string {
@@ -929,7 +1214,7 @@ type AttemptCount struct {
 
 func (x *AttemptCount) Reset() {
 	*x = AttemptCount{}
-	mi := &file_ebb_v1_report_proto_msgTypes[10]
+	mi := &file_ebb_v1_report_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -941,7 +1226,7 @@ func (x *AttemptCount) String() string {
 func (*AttemptCount) ProtoMessage() {}
 
 func (x *AttemptCount) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[10]
+	mi := &file_ebb_v1_report_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -954,7 +1239,7 @@ func (x *AttemptCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttemptCount.ProtoReflect.Descriptor instead.
 func (*AttemptCount) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{10}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AttemptCount) GetPlan() string {
@@ -1007,7 +1292,7 @@ type ShardCount struct {
 
 func (x *ShardCount) Reset() {
 	*x = ShardCount{}
-	mi := &file_ebb_v1_report_proto_msgTypes[11]
+	mi := &file_ebb_v1_report_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1019,7 +1304,7 @@ func (x *ShardCount) String() string {
 func (*ShardCount) ProtoMessage() {}
 
 func (x *ShardCount) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[11]
+	mi := &file_ebb_v1_report_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1032,7 +1317,7 @@ func (x *ShardCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCount.ProtoReflect.Descriptor instead.
 func (*ShardCount) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{11}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ShardCount) GetName() string {
@@ -1088,7 +1373,7 @@ type GateUse struct {
 
 func (x *GateUse) Reset() {
 	*x = GateUse{}
-	mi := &file_ebb_v1_report_proto_msgTypes[12]
+	mi := &file_ebb_v1_report_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1100,7 +1385,7 @@ func (x *GateUse) String() string {
 func (*GateUse) ProtoMessage() {}
 
 func (x *GateUse) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[12]
+	mi := &file_ebb_v1_report_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1113,7 +1398,7 @@ func (x *GateUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GateUse.ProtoReflect.Descriptor instead.
 func (*GateUse) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{12}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GateUse) GetTotal() float64 {
@@ -1201,7 +1486,7 @@ type GateReport struct {
 
 func (x *GateReport) Reset() {
 	*x = GateReport{}
-	mi := &file_ebb_v1_report_proto_msgTypes[13]
+	mi := &file_ebb_v1_report_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1213,7 +1498,7 @@ func (x *GateReport) String() string {
 func (*GateReport) ProtoMessage() {}
 
 func (x *GateReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[13]
+	mi := &file_ebb_v1_report_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1226,7 +1511,7 @@ func (x *GateReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GateReport.ProtoReflect.Descriptor instead.
 func (*GateReport) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{13}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GateReport) GetUse() *GateUse {
@@ -1281,7 +1566,7 @@ type StageWork struct {
 
 func (x *StageWork) Reset() {
 	*x = StageWork{}
-	mi := &file_ebb_v1_report_proto_msgTypes[14]
+	mi := &file_ebb_v1_report_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1293,7 +1578,7 @@ func (x *StageWork) String() string {
 func (*StageWork) ProtoMessage() {}
 
 func (x *StageWork) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[14]
+	mi := &file_ebb_v1_report_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1306,7 +1591,7 @@ func (x *StageWork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageWork.ProtoReflect.Descriptor instead.
 func (*StageWork) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{14}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StageWork) GetPlan() string {
@@ -1366,7 +1651,7 @@ type CostBand struct {
 
 func (x *CostBand) Reset() {
 	*x = CostBand{}
-	mi := &file_ebb_v1_report_proto_msgTypes[15]
+	mi := &file_ebb_v1_report_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1378,7 +1663,7 @@ func (x *CostBand) String() string {
 func (*CostBand) ProtoMessage() {}
 
 func (x *CostBand) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[15]
+	mi := &file_ebb_v1_report_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1391,7 +1676,7 @@ func (x *CostBand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CostBand.ProtoReflect.Descriptor instead.
 func (*CostBand) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{15}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CostBand) GetCount() float32 {
@@ -1453,7 +1738,7 @@ type CapDraw struct {
 
 func (x *CapDraw) Reset() {
 	*x = CapDraw{}
-	mi := &file_ebb_v1_report_proto_msgTypes[16]
+	mi := &file_ebb_v1_report_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1465,7 +1750,7 @@ func (x *CapDraw) String() string {
 func (*CapDraw) ProtoMessage() {}
 
 func (x *CapDraw) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[16]
+	mi := &file_ebb_v1_report_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1478,7 +1763,7 @@ func (x *CapDraw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CapDraw.ProtoReflect.Descriptor instead.
 func (*CapDraw) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{16}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CapDraw) GetCap() string {
@@ -1537,7 +1822,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_ebb_v1_report_proto_msgTypes[17]
+	mi := &file_ebb_v1_report_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1549,7 +1834,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[17]
+	mi := &file_ebb_v1_report_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1562,7 +1847,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{17}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Report) GetClients() *ClientReport {
@@ -1617,7 +1902,7 @@ type StoreReport struct {
 
 func (x *StoreReport) Reset() {
 	*x = StoreReport{}
-	mi := &file_ebb_v1_report_proto_msgTypes[18]
+	mi := &file_ebb_v1_report_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1629,7 +1914,7 @@ func (x *StoreReport) String() string {
 func (*StoreReport) ProtoMessage() {}
 
 func (x *StoreReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[18]
+	mi := &file_ebb_v1_report_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1642,7 +1927,7 @@ func (x *StoreReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreReport.ProtoReflect.Descriptor instead.
 func (*StoreReport) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{18}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StoreReport) GetName() string {
@@ -1728,7 +2013,7 @@ type StoreTrips struct {
 
 func (x *StoreTrips) Reset() {
 	*x = StoreTrips{}
-	mi := &file_ebb_v1_report_proto_msgTypes[19]
+	mi := &file_ebb_v1_report_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1740,7 +2025,7 @@ func (x *StoreTrips) String() string {
 func (*StoreTrips) ProtoMessage() {}
 
 func (x *StoreTrips) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[19]
+	mi := &file_ebb_v1_report_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1753,7 +2038,7 @@ func (x *StoreTrips) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreTrips.ProtoReflect.Descriptor instead.
 func (*StoreTrips) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{19}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StoreTrips) GetEndpoint() string {
@@ -1791,7 +2076,7 @@ type PoolReport struct {
 
 func (x *PoolReport) Reset() {
 	*x = PoolReport{}
-	mi := &file_ebb_v1_report_proto_msgTypes[20]
+	mi := &file_ebb_v1_report_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1803,7 +2088,7 @@ func (x *PoolReport) String() string {
 func (*PoolReport) ProtoMessage() {}
 
 func (x *PoolReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[20]
+	mi := &file_ebb_v1_report_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1816,7 +2101,7 @@ func (x *PoolReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolReport.ProtoReflect.Descriptor instead.
 func (*PoolReport) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{20}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PoolReport) GetName() string {
@@ -1857,7 +2142,7 @@ type ShardUse struct {
 
 func (x *ShardUse) Reset() {
 	*x = ShardUse{}
-	mi := &file_ebb_v1_report_proto_msgTypes[21]
+	mi := &file_ebb_v1_report_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1869,7 +2154,7 @@ func (x *ShardUse) String() string {
 func (*ShardUse) ProtoMessage() {}
 
 func (x *ShardUse) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[21]
+	mi := &file_ebb_v1_report_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1882,7 +2167,7 @@ func (x *ShardUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardUse.ProtoReflect.Descriptor instead.
 func (*ShardUse) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{21}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ShardUse) GetName() string {
@@ -1916,7 +2201,7 @@ type ZoneReport struct {
 
 func (x *ZoneReport) Reset() {
 	*x = ZoneReport{}
-	mi := &file_ebb_v1_report_proto_msgTypes[22]
+	mi := &file_ebb_v1_report_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1928,7 +2213,7 @@ func (x *ZoneReport) String() string {
 func (*ZoneReport) ProtoMessage() {}
 
 func (x *ZoneReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[22]
+	mi := &file_ebb_v1_report_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1941,7 +2226,7 @@ func (x *ZoneReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ZoneReport.ProtoReflect.Descriptor instead.
 func (*ZoneReport) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{22}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ZoneReport) GetName() string {
@@ -1998,7 +2283,7 @@ type CellRequests struct {
 
 func (x *CellRequests) Reset() {
 	*x = CellRequests{}
-	mi := &file_ebb_v1_report_proto_msgTypes[23]
+	mi := &file_ebb_v1_report_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2010,7 +2295,7 @@ func (x *CellRequests) String() string {
 func (*CellRequests) ProtoMessage() {}
 
 func (x *CellRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[23]
+	mi := &file_ebb_v1_report_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2023,7 +2308,7 @@ func (x *CellRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellRequests.ProtoReflect.Descriptor instead.
 func (*CellRequests) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{23}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CellRequests) GetCell() string {
@@ -2061,7 +2346,7 @@ type ZoneUse struct {
 
 func (x *ZoneUse) Reset() {
 	*x = ZoneUse{}
-	mi := &file_ebb_v1_report_proto_msgTypes[24]
+	mi := &file_ebb_v1_report_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2073,7 +2358,7 @@ func (x *ZoneUse) String() string {
 func (*ZoneUse) ProtoMessage() {}
 
 func (x *ZoneUse) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[24]
+	mi := &file_ebb_v1_report_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2086,7 +2371,7 @@ func (x *ZoneUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ZoneUse.ProtoReflect.Descriptor instead.
 func (*ZoneUse) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{24}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ZoneUse) GetZone() string {
@@ -2124,7 +2409,7 @@ const file_ebb_v1_report_proto_rawDesc = "" +
 	"\x13ebb/v1/report.proto\x12\x06ebb.v1\x1a\x15ebb/v1/features.proto\x1a\x12ebb/v1/terms.proto\":\n" +
 	"\x06Sketch\x12\x18\n" +
 	"\abuckets\x18\x01 \x03(\rR\abuckets\x12\x16\n" +
-	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xe7\x04\n" +
+	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xad\x05\n" +
 	"\fClientReport\x12%\n" +
 	"\x0eclient_seconds\x18\x01 \x01(\x01R\rclientSeconds\x12\x1a\n" +
 	"\brequests\x18\x02 \x01(\x04R\brequests\x124\n" +
@@ -2141,7 +2426,31 @@ const file_ebb_v1_report_proto_rawDesc = "" +
 	"\x04cuts\x18\v \x03(\v2\x11.ebb.v1.CutStatusR\x04cuts\x12\x14\n" +
 	"\x05saved\x18< \x01(\fR\x05saved\x12(\n" +
 	"\x05pools\x18\x14 \x03(\v2\x12.ebb.v1.PoolReportR\x05pools\x12+\n" +
-	"\x06stores\x18\x15 \x03(\v2\x13.ebb.v1.StoreReportR\x06stores\"t\n" +
+	"\x06stores\x18\x15 \x03(\v2\x13.ebb.v1.StoreReportR\x06stores\x12+\n" +
+	"\x06slices\x18P \x03(\v2\x13.ebb.v1.SliceReportR\x06slices\x12\x17\n" +
+	"\aunix_ms\x18Q \x01(\x03R\x06unixMs\"\xe8\x01\n" +
+	"\vSliceReport\x12\x14\n" +
+	"\x05slice\x18\x01 \x01(\x03R\x05slice\x12\x18\n" +
+	"\atesting\x18\x02 \x01(\bR\atesting\x12\x12\n" +
+	"\x04cell\x18\x03 \x01(\x06R\x04cell\x12\x1a\n" +
+	"\brequests\x18\x04 \x01(\x04R\brequests\x12\x1b\n" +
+	"\tcutoff_ms\x18\x05 \x01(\x03R\bcutoffMs\x123\n" +
+	"\tendpoints\x18\x06 \x03(\v2\x15.ebb.v1.SliceEndpointR\tendpoints\x12'\n" +
+	"\x05plans\x18\a \x03(\v2\x11.ebb.v1.SlicePlanR\x05plans\"\xbe\x01\n" +
+	"\rSliceEndpoint\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12$\n" +
+	"\x05times\x18\x02 \x01(\v2\x0e.ebb.v1.SketchR\x05times\x12\x16\n" +
+	"\x06failed\x18\x03 \x01(\x04R\x06failed\x12\x14\n" +
+	"\x05sizes\x18\x04 \x01(\x01R\x05sizes\x12\x1b\n" +
+	"\tlog_sizes\x18\x05 \x01(\x01R\blogSizes\x12(\n" +
+	"\areplies\x18\x06 \x01(\v2\x0e.ebb.v1.SketchR\areplies\"\x9a\x01\n" +
+	"\tSlicePlan\x12\x12\n" +
+	"\x04plan\x18\x01 \x01(\tR\x04plan\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\tR\aversion\x12\x16\n" +
+	"\x06wanted\x18\x03 \x01(\x04R\x06wanted\x12\x18\n" +
+	"\aallowed\x18\x04 \x01(\x01R\aallowed\x12\x17\n" +
+	"\acost_ms\x18\x05 \x01(\x01R\x06costMs\x12\x14\n" +
+	"\x05apart\x18\x06 \x01(\bR\x05apart\"t\n" +
 	"\aTrouble\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\tR\x04plan\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\tR\x05cause\x12\x14\n" +
@@ -2311,81 +2620,89 @@ func file_ebb_v1_report_proto_rawDescGZIP() []byte {
 	return file_ebb_v1_report_proto_rawDescData
 }
 
-var file_ebb_v1_report_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_ebb_v1_report_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_ebb_v1_report_proto_goTypes = []any{
 	(*Sketch)(nil),         // 0: ebb.v1.Sketch
 	(*ClientReport)(nil),   // 1: ebb.v1.ClientReport
-	(*Trouble)(nil),        // 2: ebb.v1.Trouble
-	(*TroubleText)(nil),    // 3: ebb.v1.TroubleText
-	(*EndpointReport)(nil), // 4: ebb.v1.EndpointReport
-	(*PlanCount)(nil),      // 5: ebb.v1.PlanCount
-	(*QuietReport)(nil),    // 6: ebb.v1.QuietReport
-	(*Offer)(nil),          // 7: ebb.v1.Offer
-	(*OfferedPlan)(nil),    // 8: ebb.v1.OfferedPlan
-	(*EndingCount)(nil),    // 9: ebb.v1.EndingCount
-	(*AttemptCount)(nil),   // 10: ebb.v1.AttemptCount
-	(*ShardCount)(nil),     // 11: ebb.v1.ShardCount
-	(*GateUse)(nil),        // 12: ebb.v1.GateUse
-	(*GateReport)(nil),     // 13: ebb.v1.GateReport
-	(*StageWork)(nil),      // 14: ebb.v1.StageWork
-	(*CostBand)(nil),       // 15: ebb.v1.CostBand
-	(*CapDraw)(nil),        // 16: ebb.v1.CapDraw
-	(*Report)(nil),         // 17: ebb.v1.Report
-	(*StoreReport)(nil),    // 18: ebb.v1.StoreReport
-	(*StoreTrips)(nil),     // 19: ebb.v1.StoreTrips
-	(*PoolReport)(nil),     // 20: ebb.v1.PoolReport
-	(*ShardUse)(nil),       // 21: ebb.v1.ShardUse
-	(*ZoneReport)(nil),     // 22: ebb.v1.ZoneReport
-	(*CellRequests)(nil),   // 23: ebb.v1.CellRequests
-	(*ZoneUse)(nil),        // 24: ebb.v1.ZoneUse
-	(*CutStatus)(nil),      // 25: ebb.v1.CutStatus
-	(*OfferedFeature)(nil), // 26: ebb.v1.OfferedFeature
+	(*SliceReport)(nil),    // 2: ebb.v1.SliceReport
+	(*SliceEndpoint)(nil),  // 3: ebb.v1.SliceEndpoint
+	(*SlicePlan)(nil),      // 4: ebb.v1.SlicePlan
+	(*Trouble)(nil),        // 5: ebb.v1.Trouble
+	(*TroubleText)(nil),    // 6: ebb.v1.TroubleText
+	(*EndpointReport)(nil), // 7: ebb.v1.EndpointReport
+	(*PlanCount)(nil),      // 8: ebb.v1.PlanCount
+	(*QuietReport)(nil),    // 9: ebb.v1.QuietReport
+	(*Offer)(nil),          // 10: ebb.v1.Offer
+	(*OfferedPlan)(nil),    // 11: ebb.v1.OfferedPlan
+	(*EndingCount)(nil),    // 12: ebb.v1.EndingCount
+	(*AttemptCount)(nil),   // 13: ebb.v1.AttemptCount
+	(*ShardCount)(nil),     // 14: ebb.v1.ShardCount
+	(*GateUse)(nil),        // 15: ebb.v1.GateUse
+	(*GateReport)(nil),     // 16: ebb.v1.GateReport
+	(*StageWork)(nil),      // 17: ebb.v1.StageWork
+	(*CostBand)(nil),       // 18: ebb.v1.CostBand
+	(*CapDraw)(nil),        // 19: ebb.v1.CapDraw
+	(*Report)(nil),         // 20: ebb.v1.Report
+	(*StoreReport)(nil),    // 21: ebb.v1.StoreReport
+	(*StoreTrips)(nil),     // 22: ebb.v1.StoreTrips
+	(*PoolReport)(nil),     // 23: ebb.v1.PoolReport
+	(*ShardUse)(nil),       // 24: ebb.v1.ShardUse
+	(*ZoneReport)(nil),     // 25: ebb.v1.ZoneReport
+	(*CellRequests)(nil),   // 26: ebb.v1.CellRequests
+	(*ZoneUse)(nil),        // 27: ebb.v1.ZoneUse
+	(*CutStatus)(nil),      // 28: ebb.v1.CutStatus
+	(*OfferedFeature)(nil), // 29: ebb.v1.OfferedFeature
 }
 var file_ebb_v1_report_proto_depIdxs = []int32{
-	4,  // 0: ebb.v1.ClientReport.endpoints:type_name -> ebb.v1.EndpointReport
-	7,  // 1: ebb.v1.ClientReport.offers:type_name -> ebb.v1.Offer
-	9,  // 2: ebb.v1.ClientReport.endings:type_name -> ebb.v1.EndingCount
-	10, // 3: ebb.v1.ClientReport.attempts:type_name -> ebb.v1.AttemptCount
-	11, // 4: ebb.v1.ClientReport.shards:type_name -> ebb.v1.ShardCount
-	22, // 5: ebb.v1.ClientReport.zones:type_name -> ebb.v1.ZoneReport
-	2,  // 6: ebb.v1.ClientReport.troubles:type_name -> ebb.v1.Trouble
-	25, // 7: ebb.v1.ClientReport.cuts:type_name -> ebb.v1.CutStatus
-	20, // 8: ebb.v1.ClientReport.pools:type_name -> ebb.v1.PoolReport
-	18, // 9: ebb.v1.ClientReport.stores:type_name -> ebb.v1.StoreReport
-	3,  // 10: ebb.v1.Trouble.texts:type_name -> ebb.v1.TroubleText
-	0,  // 11: ebb.v1.EndpointReport.baseline:type_name -> ebb.v1.Sketch
-	0,  // 12: ebb.v1.EndpointReport.added_wait:type_name -> ebb.v1.Sketch
-	6,  // 13: ebb.v1.EndpointReport.quiet_periods:type_name -> ebb.v1.QuietReport
-	5,  // 14: ebb.v1.EndpointReport.plans:type_name -> ebb.v1.PlanCount
-	0,  // 15: ebb.v1.EndpointReport.troubled:type_name -> ebb.v1.Sketch
-	0,  // 16: ebb.v1.EndpointReport.per_size:type_name -> ebb.v1.Sketch
-	0,  // 17: ebb.v1.QuietReport.spans:type_name -> ebb.v1.Sketch
-	8,  // 18: ebb.v1.Offer.plans:type_name -> ebb.v1.OfferedPlan
-	26, // 19: ebb.v1.Offer.features:type_name -> ebb.v1.OfferedFeature
-	12, // 20: ebb.v1.GateReport.use:type_name -> ebb.v1.GateUse
-	0,  // 21: ebb.v1.GateReport.quiet:type_name -> ebb.v1.Sketch
-	0,  // 22: ebb.v1.GateReport.active:type_name -> ebb.v1.Sketch
-	14, // 23: ebb.v1.GateReport.stages:type_name -> ebb.v1.StageWork
-	16, // 24: ebb.v1.GateReport.draws:type_name -> ebb.v1.CapDraw
-	15, // 25: ebb.v1.StageWork.costs:type_name -> ebb.v1.CostBand
-	1,  // 26: ebb.v1.Report.clients:type_name -> ebb.v1.ClientReport
-	20, // 27: ebb.v1.Report.pools:type_name -> ebb.v1.PoolReport
-	18, // 28: ebb.v1.Report.stores:type_name -> ebb.v1.StoreReport
-	16, // 29: ebb.v1.Report.draws:type_name -> ebb.v1.CapDraw
-	0,  // 30: ebb.v1.StoreReport.reads:type_name -> ebb.v1.Sketch
-	19, // 31: ebb.v1.StoreReport.trips:type_name -> ebb.v1.StoreTrips
-	13, // 32: ebb.v1.PoolReport.gates:type_name -> ebb.v1.GateReport
-	21, // 33: ebb.v1.PoolReport.shards:type_name -> ebb.v1.ShardUse
-	24, // 34: ebb.v1.PoolReport.zones:type_name -> ebb.v1.ZoneUse
-	12, // 35: ebb.v1.ShardUse.use:type_name -> ebb.v1.GateUse
-	23, // 36: ebb.v1.ZoneReport.cells:type_name -> ebb.v1.CellRequests
-	9,  // 37: ebb.v1.ZoneReport.enhanced:type_name -> ebb.v1.EndingCount
-	12, // 38: ebb.v1.ZoneUse.use:type_name -> ebb.v1.GateUse
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	7,  // 0: ebb.v1.ClientReport.endpoints:type_name -> ebb.v1.EndpointReport
+	10, // 1: ebb.v1.ClientReport.offers:type_name -> ebb.v1.Offer
+	12, // 2: ebb.v1.ClientReport.endings:type_name -> ebb.v1.EndingCount
+	13, // 3: ebb.v1.ClientReport.attempts:type_name -> ebb.v1.AttemptCount
+	14, // 4: ebb.v1.ClientReport.shards:type_name -> ebb.v1.ShardCount
+	25, // 5: ebb.v1.ClientReport.zones:type_name -> ebb.v1.ZoneReport
+	5,  // 6: ebb.v1.ClientReport.troubles:type_name -> ebb.v1.Trouble
+	28, // 7: ebb.v1.ClientReport.cuts:type_name -> ebb.v1.CutStatus
+	23, // 8: ebb.v1.ClientReport.pools:type_name -> ebb.v1.PoolReport
+	21, // 9: ebb.v1.ClientReport.stores:type_name -> ebb.v1.StoreReport
+	2,  // 10: ebb.v1.ClientReport.slices:type_name -> ebb.v1.SliceReport
+	3,  // 11: ebb.v1.SliceReport.endpoints:type_name -> ebb.v1.SliceEndpoint
+	4,  // 12: ebb.v1.SliceReport.plans:type_name -> ebb.v1.SlicePlan
+	0,  // 13: ebb.v1.SliceEndpoint.times:type_name -> ebb.v1.Sketch
+	0,  // 14: ebb.v1.SliceEndpoint.replies:type_name -> ebb.v1.Sketch
+	6,  // 15: ebb.v1.Trouble.texts:type_name -> ebb.v1.TroubleText
+	0,  // 16: ebb.v1.EndpointReport.baseline:type_name -> ebb.v1.Sketch
+	0,  // 17: ebb.v1.EndpointReport.added_wait:type_name -> ebb.v1.Sketch
+	9,  // 18: ebb.v1.EndpointReport.quiet_periods:type_name -> ebb.v1.QuietReport
+	8,  // 19: ebb.v1.EndpointReport.plans:type_name -> ebb.v1.PlanCount
+	0,  // 20: ebb.v1.EndpointReport.troubled:type_name -> ebb.v1.Sketch
+	0,  // 21: ebb.v1.EndpointReport.per_size:type_name -> ebb.v1.Sketch
+	0,  // 22: ebb.v1.QuietReport.spans:type_name -> ebb.v1.Sketch
+	11, // 23: ebb.v1.Offer.plans:type_name -> ebb.v1.OfferedPlan
+	29, // 24: ebb.v1.Offer.features:type_name -> ebb.v1.OfferedFeature
+	15, // 25: ebb.v1.GateReport.use:type_name -> ebb.v1.GateUse
+	0,  // 26: ebb.v1.GateReport.quiet:type_name -> ebb.v1.Sketch
+	0,  // 27: ebb.v1.GateReport.active:type_name -> ebb.v1.Sketch
+	17, // 28: ebb.v1.GateReport.stages:type_name -> ebb.v1.StageWork
+	19, // 29: ebb.v1.GateReport.draws:type_name -> ebb.v1.CapDraw
+	18, // 30: ebb.v1.StageWork.costs:type_name -> ebb.v1.CostBand
+	1,  // 31: ebb.v1.Report.clients:type_name -> ebb.v1.ClientReport
+	23, // 32: ebb.v1.Report.pools:type_name -> ebb.v1.PoolReport
+	21, // 33: ebb.v1.Report.stores:type_name -> ebb.v1.StoreReport
+	19, // 34: ebb.v1.Report.draws:type_name -> ebb.v1.CapDraw
+	0,  // 35: ebb.v1.StoreReport.reads:type_name -> ebb.v1.Sketch
+	22, // 36: ebb.v1.StoreReport.trips:type_name -> ebb.v1.StoreTrips
+	16, // 37: ebb.v1.PoolReport.gates:type_name -> ebb.v1.GateReport
+	24, // 38: ebb.v1.PoolReport.shards:type_name -> ebb.v1.ShardUse
+	27, // 39: ebb.v1.PoolReport.zones:type_name -> ebb.v1.ZoneUse
+	15, // 40: ebb.v1.ShardUse.use:type_name -> ebb.v1.GateUse
+	26, // 41: ebb.v1.ZoneReport.cells:type_name -> ebb.v1.CellRequests
+	12, // 42: ebb.v1.ZoneReport.enhanced:type_name -> ebb.v1.EndingCount
+	15, // 43: ebb.v1.ZoneUse.use:type_name -> ebb.v1.GateUse
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_report_proto_init() }
@@ -2395,14 +2712,14 @@ func file_ebb_v1_report_proto_init() {
 	}
 	file_ebb_v1_features_proto_init()
 	file_ebb_v1_terms_proto_init()
-	file_ebb_v1_report_proto_msgTypes[24].OneofWrappers = []any{}
+	file_ebb_v1_report_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ebb_v1_report_proto_rawDesc), len(file_ebb_v1_report_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

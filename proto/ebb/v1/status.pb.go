@@ -293,8 +293,10 @@ type EndpointStatus struct {
 	// Over requests that attempted a plan.
 	AddedWaitP50Ms float64 `protobuf:"fixed64,5,opt,name=added_wait_p50_ms,json=addedWaitP50Ms,proto3" json:"added_wait_p50_ms,omitempty"`
 	AddedWaitP99Ms float64 `protobuf:"fixed64,6,opt,name=added_wait_p99_ms,json=addedWaitP99Ms,proto3" json:"added_wait_p99_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Absent until there is enough to go by.
+	Promise       *PromiseStatus `protobuf:"bytes,80,opt,name=promise,proto3" json:"promise,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EndpointStatus) Reset() {
@@ -367,6 +369,13 @@ func (x *EndpointStatus) GetAddedWaitP99Ms() float64 {
 		return x.AddedWaitP99Ms
 	}
 	return 0
+}
+
+func (x *EndpointStatus) GetPromise() *PromiseStatus {
+	if x != nil {
+		return x.Promise
+	}
+	return nil
 }
 
 type ResourceStatus struct {
@@ -1639,6 +1648,7 @@ type PolicyState struct {
 	RoundOwed bool `protobuf:"varint,15,opt,name=round_owed,json=roundOwed,proto3" json:"round_owed,omitempty"`
 	// The leader's cuts, and what it takes as usual for each endpoint.
 	Governor *SavedScope `protobuf:"bytes,18,opt,name=governor,proto3" json:"governor,omitempty"`
+	Levels   []*TrialCut `protobuf:"bytes,80,rep,name=levels,proto3" json:"levels,omitempty"`
 	// The epoch of the leader that made all the above.
 	Epoch uint64 `protobuf:"varint,20,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Lapsed slices of caps have gone to other gates only if granted before this.
@@ -1787,6 +1797,13 @@ func (x *PolicyState) GetRoundOwed() bool {
 func (x *PolicyState) GetGovernor() *SavedScope {
 	if x != nil {
 		return x.Governor
+	}
+	return nil
+}
+
+func (x *PolicyState) GetLevels() []*TrialCut {
+	if x != nil {
+		return x.Levels
 	}
 	return nil
 }
@@ -2390,6 +2407,7 @@ type SavedCell struct {
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Scope         *SavedScope            `protobuf:"bytes,2,opt,name=scope,proto3" json:"scope,omitempty"`
 	Cutoffs       []*CellCutoff          `protobuf:"bytes,3,rep,name=cutoffs,proto3" json:"cutoffs,omitempty"`
+	Levels        []*TrialCut            `protobuf:"bytes,80,rep,name=levels,proto3" json:"levels,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2441,6 +2459,13 @@ func (x *SavedCell) GetScope() *SavedScope {
 func (x *SavedCell) GetCutoffs() []*CellCutoff {
 	if x != nil {
 		return x.Cutoffs
+	}
+	return nil
+}
+
+func (x *SavedCell) GetLevels() []*TrialCut {
+	if x != nil {
+		return x.Levels
 	}
 	return nil
 }
@@ -3174,7 +3199,7 @@ var File_ebb_v1_status_proto protoreflect.FileDescriptor
 
 const file_ebb_v1_status_proto_rawDesc = "" +
 	"\n" +
-	"\x13ebb/v1/status.proto\x12\x06ebb.v1\x1a\x15ebb/v1/features.proto\x1a\x12ebb/v1/terms.proto\"\xb7\x06\n" +
+	"\x13ebb/v1/status.proto\x12\x06ebb.v1\x1a\x15ebb/v1/features.proto\x1a\x12ebb/v1/terms.proto\x1a\x12ebb/v1/trial.proto\"\xb7\x06\n" +
 	"\fPolicyStatus\x12\x18\n" +
 	"\astopped\x18\x01 \x01(\bR\astopped\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x01R\x05limit\x12\x18\n" +
@@ -3201,14 +3226,15 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\x06stores\x18\x1e \x03(\v2\x13.ebb.v1.StoreStatusR\x06stores\x1a:\n" +
 	"\fReasonsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01J\x04\b\x10\x10\x11\"\xe7\x01\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01J\x04\b\x10\x10\x11\"\x98\x02\n" +
 	"\x0eEndpointStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
 	"\x0fbaseline_p50_ms\x18\x02 \x01(\x01R\rbaselineP50Ms\x12&\n" +
 	"\x0fbaseline_p99_ms\x18\x03 \x01(\x01R\rbaselineP99Ms\x12\x1b\n" +
 	"\tcutoff_ms\x18\x04 \x01(\x01R\bcutoffMs\x12)\n" +
 	"\x11added_wait_p50_ms\x18\x05 \x01(\x01R\x0eaddedWaitP50Ms\x12)\n" +
-	"\x11added_wait_p99_ms\x18\x06 \x01(\x01R\x0eaddedWaitP99Ms\"\xc6\x03\n" +
+	"\x11added_wait_p99_ms\x18\x06 \x01(\x01R\x0eaddedWaitP99Ms\x12/\n" +
+	"\apromise\x18P \x01(\v2\x15.ebb.v1.PromiseStatusR\apromise\"\xc6\x03\n" +
 	"\x0eResourceStatus\x12\x12\n" +
 	"\x04pool\x18\x01 \x01(\tR\x04pool\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\tR\x05shard\x12$\n" +
@@ -3327,7 +3353,7 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
 	"\x05share\x18\x03 \x01(\x01R\x05share\x12\x16\n" +
-	"\x06detail\x18\x04 \x01(\tR\x06detail\"\xb6\x06\n" +
+	"\x06detail\x18\x04 \x01(\tR\x06detail\"\xe0\x06\n" +
 	"\vPolicyState\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12#\n" +
 	"\x05terms\x18\x02 \x01(\v2\r.ebb.v1.TermsR\x05terms\x12#\n" +
@@ -3346,7 +3372,8 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\acrowded\x18\x0e \x01(\bR\acrowded\x12\x1d\n" +
 	"\n" +
 	"round_owed\x18\x0f \x01(\bR\troundOwed\x12.\n" +
-	"\bgovernor\x18\x12 \x01(\v2\x12.ebb.v1.SavedScopeR\bgovernor\x12\x14\n" +
+	"\bgovernor\x18\x12 \x01(\v2\x12.ebb.v1.SavedScopeR\bgovernor\x12(\n" +
+	"\x06levels\x18P \x03(\v2\x10.ebb.v1.TrialCutR\x06levels\x12\x14\n" +
 	"\x05epoch\x18\x14 \x01(\x04R\x05epoch\x12.\n" +
 	"\ahorizon\x18\x15 \x01(\v2\x14.ebb.v1.GrantVersionR\ahorizon\x12\x14\n" +
 	"\x05gates\x18\x16 \x03(\x06R\x05gates\x12\x1d\n" +
@@ -3403,11 +3430,12 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\x06latest\x18\x02 \x01(\x01R\x06latest\x12\x14\n" +
 	"\x05usual\x18\x03 \x01(\x01R\x05usual\x12\x12\n" +
 	"\x04peak\x18\x04 \x01(\x01R\x04peak\x12\x16\n" +
-	"\x06before\x18\x05 \x01(\x01R\x06before\"w\n" +
+	"\x06before\x18\x05 \x01(\x01R\x06before\"\xa1\x01\n" +
 	"\tSavedCell\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
 	"\x05scope\x18\x02 \x01(\v2\x12.ebb.v1.SavedScopeR\x05scope\x12,\n" +
-	"\acutoffs\x18\x03 \x03(\v2\x12.ebb.v1.CellCutoffR\acutoffs\"\x9d\x01\n" +
+	"\acutoffs\x18\x03 \x03(\v2\x12.ebb.v1.CellCutoffR\acutoffs\x12(\n" +
+	"\x06levels\x18P \x03(\v2\x10.ebb.v1.TrialCutR\x06levels\"\x9d\x01\n" +
 	"\vSavedSignal\x12\x1a\n" +
 	"\bendpoint\x18\x01 \x01(\tR\bendpoint\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\rR\x04kind\x12\x14\n" +
@@ -3538,12 +3566,14 @@ var file_ebb_v1_status_proto_goTypes = []any{
 	(*BrokenGuardrail)(nil), // 33: ebb.v1.BrokenGuardrail
 	nil,                     // 34: ebb.v1.PolicyStatus.ReasonsEntry
 	(*CutStatus)(nil),       // 35: ebb.v1.CutStatus
-	(PlanMode)(0),           // 36: ebb.v1.PlanMode
-	(*ValueTerms)(nil),      // 37: ebb.v1.ValueTerms
-	(*Terms)(nil),           // 38: ebb.v1.Terms
-	(*FeatureTerms)(nil),    // 39: ebb.v1.FeatureTerms
-	(*SavedCut)(nil),        // 40: ebb.v1.SavedCut
-	(*CellCutoff)(nil),      // 41: ebb.v1.CellCutoff
+	(*PromiseStatus)(nil),   // 36: ebb.v1.PromiseStatus
+	(PlanMode)(0),           // 37: ebb.v1.PlanMode
+	(*ValueTerms)(nil),      // 38: ebb.v1.ValueTerms
+	(*Terms)(nil),           // 39: ebb.v1.Terms
+	(*TrialCut)(nil),        // 40: ebb.v1.TrialCut
+	(*FeatureTerms)(nil),    // 41: ebb.v1.FeatureTerms
+	(*SavedCut)(nil),        // 42: ebb.v1.SavedCut
+	(*CellCutoff)(nil),      // 43: ebb.v1.CellCutoff
 }
 var file_ebb_v1_status_proto_depIdxs = []int32{
 	2,  // 0: ebb.v1.PolicyStatus.endpoints:type_name -> ebb.v1.EndpointStatus
@@ -3555,49 +3585,52 @@ var file_ebb_v1_status_proto_depIdxs = []int32{
 	34, // 6: ebb.v1.PolicyStatus.reasons:type_name -> ebb.v1.PolicyStatus.ReasonsEntry
 	35, // 7: ebb.v1.PolicyStatus.cuts:type_name -> ebb.v1.CutStatus
 	4,  // 8: ebb.v1.PolicyStatus.stores:type_name -> ebb.v1.StoreStatus
-	8,  // 9: ebb.v1.Advice.curve:type_name -> ebb.v1.ValuePoint
-	7,  // 10: ebb.v1.AdviceList.advice:type_name -> ebb.v1.Advice
-	36, // 11: ebb.v1.PlanStatus.mode:type_name -> ebb.v1.PlanMode
-	12, // 12: ebb.v1.PlanStatus.stages:type_name -> ebb.v1.StageStatus
-	13, // 13: ebb.v1.PlanStatus.segments:type_name -> ebb.v1.SegmentStatus
-	11, // 14: ebb.v1.PlanStatus.troubles:type_name -> ebb.v1.TroubleStatus
-	37, // 15: ebb.v1.SegmentStatus.value:type_name -> ebb.v1.ValueTerms
-	16, // 16: ebb.v1.Explanation.constraints:type_name -> ebb.v1.Constraint
-	15, // 17: ebb.v1.Explanation.zones:type_name -> ebb.v1.ZoneExplanation
-	16, // 18: ebb.v1.ZoneExplanation.constraint:type_name -> ebb.v1.Constraint
-	38, // 19: ebb.v1.PolicyState.terms:type_name -> ebb.v1.Terms
-	21, // 20: ebb.v1.PolicyState.pools:type_name -> ebb.v1.SavedPool
-	27, // 21: ebb.v1.PolicyState.tails:type_name -> ebb.v1.SavedTail
-	28, // 22: ebb.v1.PolicyState.plans:type_name -> ebb.v1.SavedPlan
-	32, // 23: ebb.v1.PolicyState.withdrawals:type_name -> ebb.v1.SavedWithdrawal
-	22, // 24: ebb.v1.PolicyState.governor:type_name -> ebb.v1.SavedScope
-	20, // 25: ebb.v1.PolicyState.horizon:type_name -> ebb.v1.GrantVersion
-	19, // 26: ebb.v1.PolicyState.services:type_name -> ebb.v1.SavedService
-	28, // 27: ebb.v1.Belongings.plans:type_name -> ebb.v1.SavedPlan
-	32, // 28: ebb.v1.Belongings.withdrawals:type_name -> ebb.v1.SavedWithdrawal
-	22, // 29: ebb.v1.Belongings.governor:type_name -> ebb.v1.SavedScope
-	21, // 30: ebb.v1.Belongings.pools:type_name -> ebb.v1.SavedPool
-	39, // 31: ebb.v1.Belongings.features:type_name -> ebb.v1.FeatureTerms
-	17, // 32: ebb.v1.SavedService.state:type_name -> ebb.v1.PolicyState
-	0,  // 33: ebb.v1.SavedPool.cut_by:type_name -> ebb.v1.HarmTest
-	40, // 34: ebb.v1.SavedScope.cuts:type_name -> ebb.v1.SavedCut
-	26, // 35: ebb.v1.SavedScope.signals:type_name -> ebb.v1.SavedSignal
-	23, // 36: ebb.v1.SavedScope.verdicts:type_name -> ebb.v1.SavedVerdict
-	24, // 37: ebb.v1.SavedVerdict.doses:type_name -> ebb.v1.SavedDose
-	22, // 38: ebb.v1.SavedCell.scope:type_name -> ebb.v1.SavedScope
-	41, // 39: ebb.v1.SavedCell.cutoffs:type_name -> ebb.v1.CellCutoff
-	31, // 40: ebb.v1.SavedPlan.imported:type_name -> ebb.v1.PlanCost
-	30, // 41: ebb.v1.SavedPlan.retreat:type_name -> ebb.v1.SavedRetreat
-	35, // 42: ebb.v1.SavedPlan.cell_cuts:type_name -> ebb.v1.CutStatus
-	40, // 43: ebb.v1.SavedPlan.cuts:type_name -> ebb.v1.SavedCut
-	29, // 44: ebb.v1.SavedPlan.pool_costs:type_name -> ebb.v1.SavedPoolCost
-	29, // 45: ebb.v1.PlanCost.pool_costs:type_name -> ebb.v1.SavedPoolCost
-	33, // 46: ebb.v1.SavedWithdrawal.guardrails:type_name -> ebb.v1.BrokenGuardrail
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	36, // 9: ebb.v1.EndpointStatus.promise:type_name -> ebb.v1.PromiseStatus
+	8,  // 10: ebb.v1.Advice.curve:type_name -> ebb.v1.ValuePoint
+	7,  // 11: ebb.v1.AdviceList.advice:type_name -> ebb.v1.Advice
+	37, // 12: ebb.v1.PlanStatus.mode:type_name -> ebb.v1.PlanMode
+	12, // 13: ebb.v1.PlanStatus.stages:type_name -> ebb.v1.StageStatus
+	13, // 14: ebb.v1.PlanStatus.segments:type_name -> ebb.v1.SegmentStatus
+	11, // 15: ebb.v1.PlanStatus.troubles:type_name -> ebb.v1.TroubleStatus
+	38, // 16: ebb.v1.SegmentStatus.value:type_name -> ebb.v1.ValueTerms
+	16, // 17: ebb.v1.Explanation.constraints:type_name -> ebb.v1.Constraint
+	15, // 18: ebb.v1.Explanation.zones:type_name -> ebb.v1.ZoneExplanation
+	16, // 19: ebb.v1.ZoneExplanation.constraint:type_name -> ebb.v1.Constraint
+	39, // 20: ebb.v1.PolicyState.terms:type_name -> ebb.v1.Terms
+	21, // 21: ebb.v1.PolicyState.pools:type_name -> ebb.v1.SavedPool
+	27, // 22: ebb.v1.PolicyState.tails:type_name -> ebb.v1.SavedTail
+	28, // 23: ebb.v1.PolicyState.plans:type_name -> ebb.v1.SavedPlan
+	32, // 24: ebb.v1.PolicyState.withdrawals:type_name -> ebb.v1.SavedWithdrawal
+	22, // 25: ebb.v1.PolicyState.governor:type_name -> ebb.v1.SavedScope
+	40, // 26: ebb.v1.PolicyState.levels:type_name -> ebb.v1.TrialCut
+	20, // 27: ebb.v1.PolicyState.horizon:type_name -> ebb.v1.GrantVersion
+	19, // 28: ebb.v1.PolicyState.services:type_name -> ebb.v1.SavedService
+	28, // 29: ebb.v1.Belongings.plans:type_name -> ebb.v1.SavedPlan
+	32, // 30: ebb.v1.Belongings.withdrawals:type_name -> ebb.v1.SavedWithdrawal
+	22, // 31: ebb.v1.Belongings.governor:type_name -> ebb.v1.SavedScope
+	21, // 32: ebb.v1.Belongings.pools:type_name -> ebb.v1.SavedPool
+	41, // 33: ebb.v1.Belongings.features:type_name -> ebb.v1.FeatureTerms
+	17, // 34: ebb.v1.SavedService.state:type_name -> ebb.v1.PolicyState
+	0,  // 35: ebb.v1.SavedPool.cut_by:type_name -> ebb.v1.HarmTest
+	42, // 36: ebb.v1.SavedScope.cuts:type_name -> ebb.v1.SavedCut
+	26, // 37: ebb.v1.SavedScope.signals:type_name -> ebb.v1.SavedSignal
+	23, // 38: ebb.v1.SavedScope.verdicts:type_name -> ebb.v1.SavedVerdict
+	24, // 39: ebb.v1.SavedVerdict.doses:type_name -> ebb.v1.SavedDose
+	22, // 40: ebb.v1.SavedCell.scope:type_name -> ebb.v1.SavedScope
+	43, // 41: ebb.v1.SavedCell.cutoffs:type_name -> ebb.v1.CellCutoff
+	40, // 42: ebb.v1.SavedCell.levels:type_name -> ebb.v1.TrialCut
+	31, // 43: ebb.v1.SavedPlan.imported:type_name -> ebb.v1.PlanCost
+	30, // 44: ebb.v1.SavedPlan.retreat:type_name -> ebb.v1.SavedRetreat
+	35, // 45: ebb.v1.SavedPlan.cell_cuts:type_name -> ebb.v1.CutStatus
+	42, // 46: ebb.v1.SavedPlan.cuts:type_name -> ebb.v1.SavedCut
+	29, // 47: ebb.v1.SavedPlan.pool_costs:type_name -> ebb.v1.SavedPoolCost
+	29, // 48: ebb.v1.PlanCost.pool_costs:type_name -> ebb.v1.SavedPoolCost
+	33, // 49: ebb.v1.SavedWithdrawal.guardrails:type_name -> ebb.v1.BrokenGuardrail
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_status_proto_init() }
@@ -3607,6 +3640,7 @@ func file_ebb_v1_status_proto_init() {
 	}
 	file_ebb_v1_features_proto_init()
 	file_ebb_v1_terms_proto_init()
+	file_ebb_v1_trial_proto_init()
 	file_ebb_v1_status_proto_msgTypes[9].OneofWrappers = []any{}
 	file_ebb_v1_status_proto_msgTypes[27].OneofWrappers = []any{}
 	file_ebb_v1_status_proto_msgTypes[30].OneofWrappers = []any{}

@@ -165,7 +165,9 @@ type Terms struct {
 	// Tokens may name a request as the control of several plans. See Estimates.
 	SharesControls bool `protobuf:"varint,21,opt,name=shares_controls,json=sharesControls,proto3" json:"shares_controls,omitempty"`
 	// The lasting cuts that cells have lately told of. A new client obeys them until its dispatcher has spoken, and passes them on to it.
-	CellCuts      []*CutStatus `protobuf:"bytes,22,rep,name=cell_cuts,json=cellCuts,proto3" json:"cell_cuts,omitempty"`
+	CellCuts []*CutStatus `protobuf:"bytes,22,rep,name=cell_cuts,json=cellCuts,proto3" json:"cell_cuts,omitempty"`
+	// The fleet's.
+	Trial         *Trial `protobuf:"bytes,80,opt,name=trial,proto3" json:"trial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -308,6 +310,13 @@ func (x *Terms) GetSharesControls() bool {
 func (x *Terms) GetCellCuts() []*CutStatus {
 	if x != nil {
 		return x.CellCuts
+	}
+	return nil
+}
+
+func (x *Terms) GetTrial() *Trial {
+	if x != nil {
+		return x.Trial
 	}
 	return nil
 }
@@ -565,8 +574,11 @@ type CellTerms struct {
 	// For endpoints whose p99 in the cell may be under the fleet's.
 	Cutoffs []*CellCutoff `protobuf:"bytes,3,rep,name=cutoffs,proto3" json:"cutoffs,omitempty"`
 	// An encoded SavedCell. Clients keep the latest, and give it to a dispatcher that wants it because it has just taken over.
-	Saved         []byte `protobuf:"bytes,20,opt,name=saved,proto3" json:"saved,omitempty"`
-	WantsSaved    bool   `protobuf:"varint,21,opt,name=wants_saved,json=wantsSaved,proto3" json:"wants_saved,omitempty"`
+	Saved      []byte `protobuf:"bytes,20,opt,name=saved,proto3" json:"saved,omitempty"`
+	WantsSaved bool   `protobuf:"varint,21,opt,name=wants_saved,json=wantsSaved,proto3" json:"wants_saved,omitempty"`
+	// The cell's, and its verdicts, which clients only pass on to the leader.
+	Trial         *Trial       `protobuf:"bytes,80,opt,name=trial,proto3" json:"trial,omitempty"`
+	Verdicts      []*CutStatus `protobuf:"bytes,81,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -634,6 +646,20 @@ func (x *CellTerms) GetWantsSaved() bool {
 		return x.WantsSaved
 	}
 	return false
+}
+
+func (x *CellTerms) GetTrial() *Trial {
+	if x != nil {
+		return x.Trial
+	}
+	return nil
+}
+
+func (x *CellTerms) GetVerdicts() []*CutStatus {
+	if x != nil {
+		return x.Verdicts
+	}
+	return nil
 }
 
 type CellCutoff struct {
@@ -1772,7 +1798,7 @@ var File_ebb_v1_terms_proto protoreflect.FileDescriptor
 
 const file_ebb_v1_terms_proto_rawDesc = "" +
 	"\n" +
-	"\x12ebb/v1/terms.proto\x12\x06ebb.v1\x1a\x15ebb/v1/features.proto\"\x92\x05\n" +
+	"\x12ebb/v1/terms.proto\x12\x06ebb.v1\x1a\x15ebb/v1/features.proto\x1a\x12ebb/v1/trial.proto\"\xb7\x05\n" +
 	"\x05Terms\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x18\n" +
 	"\astopped\x18\x02 \x01(\bR\astopped\x12'\n" +
@@ -1792,7 +1818,8 @@ const file_ebb_v1_terms_proto_rawDesc = "" +
 	"\x04cuts\x18\f \x03(\v2\x11.ebb.v1.CutStatusR\x04cuts\x120\n" +
 	"\bfeatures\x18\x14 \x03(\v2\x14.ebb.v1.FeatureTermsR\bfeatures\x12'\n" +
 	"\x0fshares_controls\x18\x15 \x01(\bR\x0esharesControls\x12.\n" +
-	"\tcell_cuts\x18\x16 \x03(\v2\x11.ebb.v1.CutStatusR\bcellCuts\"\xb2\x02\n" +
+	"\tcell_cuts\x18\x16 \x03(\v2\x11.ebb.v1.CutStatusR\bcellCuts\x12#\n" +
+	"\x05trial\x18P \x01(\v2\r.ebb.v1.TrialR\x05trial\"\xb2\x02\n" +
 	"\tCutStatus\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\tR\x04plan\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12\x1a\n" +
@@ -1817,14 +1844,16 @@ const file_ebb_v1_terms_proto_rawDesc = "" +
 	"\x05whole\x18\x06 \x01(\x01R\x05whole\x12\x18\n" +
 	"\astrikes\x18\a \x01(\rR\astrikes\x12\x15\n" +
 	"\x06rest_s\x18\b \x01(\x01R\x05restS\x12\x16\n" +
-	"\x06victim\x18\t \x01(\tR\x06victim\"\xb3\x01\n" +
+	"\x06victim\x18\t \x01(\tR\x06victim\"\x87\x02\n" +
 	"\tCellTerms\x12%\n" +
 	"\x04cuts\x18\x01 \x03(\v2\x11.ebb.v1.CutStatusR\x04cuts\x12\x1a\n" +
 	"\btroubled\x18\x02 \x03(\tR\btroubled\x12,\n" +
 	"\acutoffs\x18\x03 \x03(\v2\x12.ebb.v1.CellCutoffR\acutoffs\x12\x14\n" +
 	"\x05saved\x18\x14 \x01(\fR\x05saved\x12\x1f\n" +
 	"\vwants_saved\x18\x15 \x01(\bR\n" +
-	"wantsSaved\"h\n" +
+	"wantsSaved\x12#\n" +
+	"\x05trial\x18P \x01(\v2\r.ebb.v1.TrialR\x05trial\x12-\n" +
+	"\bverdicts\x18Q \x03(\v2\x11.ebb.v1.CutStatusR\bverdicts\"h\n" +
 	"\n" +
 	"CellCutoff\x12\x1a\n" +
 	"\bendpoint\x18\x01 \x01(\tR\bendpoint\x12$\n" +
@@ -1969,6 +1998,7 @@ var file_ebb_v1_terms_proto_goTypes = []any{
 	(*SegmentTerms)(nil),  // 18: ebb.v1.SegmentTerms
 	(*ValueTerms)(nil),    // 19: ebb.v1.ValueTerms
 	(*FeatureTerms)(nil),  // 20: ebb.v1.FeatureTerms
+	(*Trial)(nil),         // 21: ebb.v1.Trial
 }
 var file_ebb_v1_terms_proto_depIdxs = []int32{
 	8,  // 0: ebb.v1.Terms.pools:type_name -> ebb.v1.PoolTerms
@@ -1981,23 +2011,26 @@ var file_ebb_v1_terms_proto_depIdxs = []int32{
 	3,  // 7: ebb.v1.Terms.cuts:type_name -> ebb.v1.CutStatus
 	20, // 8: ebb.v1.Terms.features:type_name -> ebb.v1.FeatureTerms
 	3,  // 9: ebb.v1.Terms.cell_cuts:type_name -> ebb.v1.CutStatus
-	4,  // 10: ebb.v1.CutStatus.lasting:type_name -> ebb.v1.SavedCut
-	3,  // 11: ebb.v1.CellTerms.cuts:type_name -> ebb.v1.CutStatus
-	6,  // 12: ebb.v1.CellTerms.cutoffs:type_name -> ebb.v1.CellCutoff
-	10, // 13: ebb.v1.PoolTerms.shards:type_name -> ebb.v1.ShardTerms
-	8,  // 14: ebb.v1.ZoneTerms.pools:type_name -> ebb.v1.PoolTerms
-	0,  // 15: ebb.v1.PlanTerms.mode:type_name -> ebb.v1.PlanMode
-	15, // 16: ebb.v1.PlanTerms.stages:type_name -> ebb.v1.StageTerms
-	13, // 17: ebb.v1.PlanTerms.charged:type_name -> ebb.v1.CostCurve
-	14, // 18: ebb.v1.PlanTerms.forwarded:type_name -> ebb.v1.ForwardedCost
-	16, // 19: ebb.v1.StageTerms.draws:type_name -> ebb.v1.DrawTerms
-	1,  // 20: ebb.v1.StageTerms.kind:type_name -> ebb.v1.StageKind
-	19, // 21: ebb.v1.SegmentTerms.plans:type_name -> ebb.v1.ValueTerms
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	21, // 10: ebb.v1.Terms.trial:type_name -> ebb.v1.Trial
+	4,  // 11: ebb.v1.CutStatus.lasting:type_name -> ebb.v1.SavedCut
+	3,  // 12: ebb.v1.CellTerms.cuts:type_name -> ebb.v1.CutStatus
+	6,  // 13: ebb.v1.CellTerms.cutoffs:type_name -> ebb.v1.CellCutoff
+	21, // 14: ebb.v1.CellTerms.trial:type_name -> ebb.v1.Trial
+	3,  // 15: ebb.v1.CellTerms.verdicts:type_name -> ebb.v1.CutStatus
+	10, // 16: ebb.v1.PoolTerms.shards:type_name -> ebb.v1.ShardTerms
+	8,  // 17: ebb.v1.ZoneTerms.pools:type_name -> ebb.v1.PoolTerms
+	0,  // 18: ebb.v1.PlanTerms.mode:type_name -> ebb.v1.PlanMode
+	15, // 19: ebb.v1.PlanTerms.stages:type_name -> ebb.v1.StageTerms
+	13, // 20: ebb.v1.PlanTerms.charged:type_name -> ebb.v1.CostCurve
+	14, // 21: ebb.v1.PlanTerms.forwarded:type_name -> ebb.v1.ForwardedCost
+	16, // 22: ebb.v1.StageTerms.draws:type_name -> ebb.v1.DrawTerms
+	1,  // 23: ebb.v1.StageTerms.kind:type_name -> ebb.v1.StageKind
+	19, // 24: ebb.v1.SegmentTerms.plans:type_name -> ebb.v1.ValueTerms
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_terms_proto_init() }
@@ -2006,6 +2039,7 @@ func file_ebb_v1_terms_proto_init() {
 		return
 	}
 	file_ebb_v1_features_proto_init()
+	file_ebb_v1_trial_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

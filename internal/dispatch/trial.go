@@ -1,0 +1,58 @@
+package dispatch
+
+import (
+	"hash/fnv"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternfeed/ebb/internal/control/trial"
+	coin "github.com/lanternfeed/ebb/internal/harm"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// cellTrial is one service's trial in the cell.
+type cellTrial struct {
+	*trial.Runner
+	// offsets are by how many milliseconds the latest reports' clocks were ahead of the cell's.
+	offsets []int64
+}
+
+func (c *Cell) newTrial(service string) cellTrial {
+	seed := fnv.New64a()
+	seed.Write([]byte(c.cfg.Zone + "/" + c.cfg.Name + "/" + service))
+	return cellTrial{Runner: trial.ForCell(seed.Sum64() + uint64(c.now))}
+}
+
+func (c *Cell) hearSlices(t *cellTrial, r *pb.ClientReport) {
+	if t.Hear(r); len(r.Slices) > 0 {
+		t.offsets = append(t.offsets[max(len(t.offsets)-8, 0):], r.UnixMs-time.Duration(c.now).Milliseconds())
+	}
+}
+
+// runTrial goes by the clients' clock. It takes a late one of their readings, since reports are only ever delayed.
+func (c *Cell) runTrial(h *harm) {
+	t := &h.trial
+	if len(t.offsets) == 0 {
+		return
+	}
+	var losses []coin.Loss
+	if hosts := c.reservedHosts(); hosts != nil && !hosts.Unheard {
+		losses = []coin.Loss{{Name: "the time that hypervisors take from reserved hosts", Share: hosts.Stolen}}
+	}
+	offset := slices.Sorted(slices.Values(t.offsets))[len(t.offsets)*3/4]
+	if t.Advance(time.Duration(c.now).Milliseconds()+offset, losses) && h.terms != nil {
+		terms := proto.CloneOf(h.terms)
+		terms.Trial, terms.Verdicts = t.Terms(), c.verdicts(t)
+		c.announce(h, terms)
+	}
+}
+
+func (c *Cell) verdicts(t *cellTrial) []*pb.CutStatus {
+	all := t.Convicted()
+	for _, cut := range all {
+		cut.Cell, cut.Local = c.cfg.Name, true
+	}
+	return all
+}
