@@ -25,8 +25,9 @@ type race struct {
 	Seeds     []uint64      `default:"0" help:"Each is added to the scenario's own."`
 	Hosts     int           `help:"How many hosts (default: the scenario's)."`
 	RoundTrip time.Duration `help:"Added to every link."`
+	Costs     string        `enum:"measured,0.5" default:"0.5" help:"What calls cost, as in ebb sim."`
 	AtOnce    int           `default:"4" help:"How many pairs run at once."`
-	Attempts  bool          `help:"Also print the share of each second's requests that attempted a plan, the main endings, and the cuts."`
+	Attempts  bool          `help:"Also print the share of each second's requests that attempted a plan and that were late, the main endings, and the cuts."`
 }
 
 func main() {
@@ -50,7 +51,7 @@ func (r *race) Run() error {
 }
 
 func (r *race) pair(s *scenario.Scenario, seed uint64) (err error) {
-	o := sim.Options{Scenario: s, Shape: scenario.Shape{Hosts: r.Hosts}, Seed: s.Seed + seed, Pairs: 1, ExactPairs: true, RoundTrip: scenario.RoundTrip(r.RoundTrip)}
+	o := sim.Options{Scenario: s, Shape: scenario.Shape{Hosts: r.Hosts}, Seed: s.Seed + seed, Pairs: 1, ExactPairs: true, Costs: sim.Costs(r.Costs), RoundTrip: scenario.RoundTrip(r.RoundTrip)}
 	if r.Attempts {
 		if o.Out, err = os.MkdirTemp("", "guards"); err != nil {
 			return err
@@ -72,7 +73,11 @@ func (r *race) pair(s *scenario.Scenario, seed uint64) (err error) {
 		if err != nil {
 			return err
 		}
-		line += more
+		late, err := lateness(s, pairs[0])
+		if err != nil {
+			return err
+		}
+		line += more + late
 		for _, g := range rep.Guards {
 			line += fmt.Sprintf("\n  %d to %d s: %s, %s %s. %s", g.FromS, g.ToS, g.Name, g.Plan, g.Where, g.Evidence)
 		}
@@ -108,4 +113,29 @@ func attempts(s *scenario.Scenario, half *raw.Recording) (string, error) {
 	}
 	fmt.Fprintf(&b, "\n  %v", tried)
 	return b.String(), err
+}
+
+// lateness lists the percentage of each second's treated requests that took a tenth longer than the control's p99 in the 5 s around it.
+func lateness(s *scenario.Scenario, pair raw.Pair) (string, error) {
+	var halves [2][][]time.Duration
+	for i, half := range []*raw.Recording{pair.Control, pair.Treated} {
+		halves[i] = make([][]time.Duration, int(s.DurationS))
+		err := half.Requests.Each(func(q *raw.Request) {
+			second := min(int(q.Scheduled.Seconds()), len(halves[i])-1)
+			halves[i][second] = append(halves[i][second], q.Latency)
+		})
+		if err != nil {
+			return "", err
+		}
+	}
+	late := make([]int, len(halves[1]))
+	for second, times := range halves[1] {
+		control := slices.Concat(halves[0][max(second-2, 0):min(second+3, len(late))]...)
+		if slices.Sort(control); len(control) == 0 {
+			continue
+		}
+		all, limit := len(times), control[len(control)*99/100]*11/10
+		late[second] = 100 * len(slices.DeleteFunc(times, func(took time.Duration) bool { return took <= limit })) / max(all, 1)
+	}
+	return fmt.Sprintf("\n  %v", late), nil
 }
