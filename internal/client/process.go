@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/base/owncpu"
 	"github.com/lanternfeed/ebb/internal/client/choose"
 	"github.com/lanternfeed/ebb/internal/client/cores"
 )
@@ -17,6 +18,7 @@ type Process struct {
 	Room Room
 	// stalls is nil until there has been one.
 	stalls atomic.Pointer[choose.Stalls]
+	pauses owncpu.Pauses
 	cores  cores.Account
 	load   atomic.Pointer[cores.Load]
 }
@@ -38,7 +40,7 @@ func (p *Process) Stalled(now mono.Time, by time.Duration) {
 	if s := p.stalls.Load(); s != nil {
 		before = *s
 	}
-	if after, counts := before.With(now, by); counts {
+	if after, counts := before.With(now, by); counts && !p.pauses.Explain(owncpu.Kernel, now) {
 		p.stalls.Store(new(after))
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/client/choose"
 	"github.com/lanternfeed/ebb/internal/control/governor"
 	"github.com/lanternfeed/ebb/internal/control/meter"
+	"github.com/lanternfeed/ebb/internal/control/trial"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -67,7 +68,7 @@ func (c *Cell) hearBaselines(h *harm, r *pb.ClientReport) {
 	}
 	if h.scope == nil {
 		h.inbox, h.scope, h.tails, h.steppedAt = meter.NewMerger(0), governor.NewCell(harmLag), tails{}, c.now
-		h.scope.OnlyHosts = !oldguards.On("probes")
+		h.scope.OnlyHosts = oldguards.On("noprobes")
 		h.trial, h.asksUntil = c.newTrial(h.service), c.now.Add(askFor)
 	}
 	h.heardAt = c.now
@@ -90,13 +91,14 @@ func (c *Cell) govern(h *harm) {
 		return
 	}
 	h.steppedAt = c.now
-	endpoints := h.inbox.Drain().GetClients().GetEndpoints()
+	report := h.inbox.Drain().GetClients()
+	endpoints := report.GetEndpoints()
 	c.followPlans(h, endpoints)
 	var hosts *governor.Hosts
 	if oldguards.On("hosts") {
 		hosts = c.reservedHosts()
 	}
-	h.scope.Advance(governor.Step{Elapsed: elapsed, Covered: elapsed, Endpoints: endpoints, Hosts: hosts})
+	h.scope.Advance(governor.Step{Elapsed: elapsed, Covered: elapsed, Endpoints: endpoints, Tried: trial.Covers(report) && !oldguards.On("probes"), Hosts: hosts})
 
 	h.tails.learn(c.now, endpoints, c.busiest())
 	terms := &pb.CellTerms{Cuts: h.scope.Cuts(), Troubled: h.scope.Troubled(), Cutoffs: h.tails.tell(c.now), Trial: h.trial.Terms(), Verdicts: c.verdicts(&h.trial)}
@@ -122,7 +124,7 @@ func isNews(terms, told *pb.CellTerms) bool {
 	sameCutoff := func(a, b *pb.CellCutoff) bool {
 		return a.Endpoint == b.Endpoint && a.Watched == b.Watched && near(float64(a.SafeCutoffUs), float64(b.SafeCutoffUs))
 	}
-	return terms.WantsSaved != told.GetWantsSaved() || !slices.Equal(terms.Troubled, told.GetTroubled()) ||
+	return terms.Trial != told.GetTrial() || terms.WantsSaved != told.GetWantsSaved() || !slices.Equal(terms.Troubled, told.GetTroubled()) ||
 		!slices.EqualFunc(terms.Cuts, told.GetCuts(), sameCut) || !slices.EqualFunc(terms.Cutoffs, told.GetCutoffs(), sameCutoff)
 }
 

@@ -1,7 +1,9 @@
 package dispatch
 
 import (
+	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -60,11 +62,19 @@ func (c *Cell) sign(h *harm, cuts []*pb.CutStatus) {
 // takeCuts adopts the cell's among the cuts that the leader has kept. A client passes those on if it has no dispatcher's state.
 func (c *Cell) takeCuts(h *harm, cuts []*pb.CutStatus) {
 	for _, cut := range cuts {
-		if c.now < h.asksUntil && cut.Cell == c.cfg.Name && cut.Lasting != nil {
+		if c.now >= h.asksUntil || cut.Cell != c.cfg.Name {
+			continue
+		}
+		if cut.Lasting != nil {
 			saved := proto.CloneOf(cut.Lasting)
 			saved.Plan, saved.Endpoint, saved.Evidence = cut.Plan, cut.Endpoint, cut.Evidence
 			c.followPlan(h, cut.Plan, cut.Version)
 			h.scope.Restore(&pb.SavedScope{Cuts: []*pb.SavedCut{saved}})
+		} else if cut.Level != nil {
+			saved := proto.CloneOf(cut.Level)
+			saved.Plan, saved.Version, saved.Evidence = cut.Plan, cut.Version, cut.Evidence
+			c.followPlan(h, cut.Plan, cut.Version)
+			h.trial.Restore([]*pb.TrialCut{saved})
 		}
 	}
 }
@@ -73,6 +83,7 @@ func (c *Cell) takeCuts(h *harm, cuts []*pb.CutStatus) {
 type planVersion struct {
 	name, version string
 	cuts          []*pb.SavedCut
+	level         *pb.TrialCut
 }
 
 // present returns nil for a plan that is new to the service.
@@ -99,23 +110,31 @@ func (c *Cell) followPlans(h *harm, endpoints []*pb.EndpointReport) {
 
 // followPlan gives a version the cuts that it had before: until another replaced it, or while its clients stated another service.
 func (c *Cell) followPlan(h *harm, name, version string) {
-	was := h.present(name)
+	was, plain := h.present(name), strings.TrimPrefix(version, "@")
+	var level *pb.TrialCut
 	switch {
 	case was == nil:
 		for _, other := range c.harms {
 			if other != h && slices.ContainsFunc(other.terms.GetCuts(), func(cut *pb.CutStatus) bool { return cut.Plan == name }) {
 				h.scope.Restore(other.savedOf(name))
 			}
+			if i := slices.IndexFunc(other.terms.GetVerdicts(), func(cut *pb.CutStatus) bool { return cut.Plan == name }); other != h && i >= 0 {
+				level = cmp.Or(other.trial.Level(name, plain), level)
+			}
 		}
 	case version == "" || version == was.version:
 		return
 	case was.version != "":
-		was.cuts = h.savedOf(name).Cuts
+		was.cuts, was.level = h.savedOf(name).Cuts, h.trial.Level(name, strings.TrimPrefix(was.version, "@"))
 		h.scope.Forget(name)
 	}
 	if i := slices.IndexFunc(h.plans, func(p *planVersion) bool { return p.name == name && p.version == version }); i >= 0 {
 		h.scope.Restore(&pb.SavedScope{Cuts: h.plans[i].cuts})
+		level = h.plans[i].level
 		h.plans = slices.Delete(h.plans, i, i+1)
+	}
+	if level != nil || was != nil && was.version != "" {
+		h.trial.Follow(name, plain, level)
 	}
 	h.plans = append(h.plans[max(len(h.plans)-rememberedPlans, 0):], &planVersion{name: name, version: version})
 }
@@ -125,7 +144,7 @@ type Memory struct{ harms []*harm }
 
 // Bequeath returns nil unless the cell holds some plan back. The cell must have no clients, and get no more.
 func (c *Cell) Bequeath() *Memory {
-	held := slices.DeleteFunc(c.harms, func(h *harm) bool { return len(h.terms.GetCuts()) == 0 })
+	held := slices.DeleteFunc(c.harms, func(h *harm) bool { return len(h.terms.GetCuts())+len(h.terms.GetVerdicts()) == 0 })
 	if c.harms = nil; len(held) == 0 {
 		return nil
 	}

@@ -50,7 +50,7 @@ func (c *Cell) runTrial(h *harm) {
 }
 
 func (c *Cell) verdicts(t *cellTrial) []*pb.CutStatus {
-	all := t.Convicted()
+	all := t.Verdicts()
 	for _, cut := range all {
 		cut.Cell, cut.Local = c.cfg.Name, true
 	}

@@ -28,20 +28,11 @@ var Guards = &Table[Guard]{name: "guards", optional: true, columns: []column[Gua
 
 // GuardsOf gives a row for each guard that a controller's status shows to be holding work back.
 func GuardsOf(at time.Duration, status *ebbv1.PolicyStatus) (rows []Guard) {
-	limited := func(name string, limit float64) {
-		if limit > 0 && limit < 1 {
-			rows = append(rows, Guard{At: at, Name: name, Evidence: fmt.Sprintf("Extra work is limited to %.0f%% of spare capacity.", 100*limit)})
-		}
-	}
 	if status.GetStopped() {
 		rows = append(rows, Guard{At: at, Name: "operator", Evidence: "Extra work is stopped."})
 	}
-	limited("operator", status.GetLimit())
-	limited("front ends slowed", status.GetGuardLimit())
-	for _, r := range status.GetResources() {
-		if r.GetHarmed() && r.GetShard() == "" {
-			rows = append(rows, Guard{At: at, Name: "pool slowed", Where: "pool " + r.GetPool(), Evidence: fmt.Sprintf("Its share was cut to %.0f%%.", 100*r.GetShare())})
-		}
+	if limit := status.GetLimit(); limit > 0 && limit < 1 {
+		rows = append(rows, Guard{At: at, Name: "operator", Evidence: fmt.Sprintf("Extra work is limited to %.0f%% of spare capacity.", 100*limit)})
 	}
 	for _, cut := range status.GetCuts() {
 		var where []string

@@ -46,7 +46,7 @@ func (n *clientNode) bootClient(p *process) {
 	c := &client{process: p, cell: n.cell, number: n.number, chooser: choose.NewChooser(seed), meter: meter.NewClient(seed)}
 	n.client, c.room.MaxHeld = c, n.cell.maxHeld
 	p.idle = func() bool { return c.requests == 0 }
-	p.onDeath, p.onThaw = c.noteHeld, func() { c.pulse.thawed(c.frozen.since, c.now) }
+	p.onDeath, p.onThaw = c.noteHeld, func() { c.pulse.thawed(&c.frozen, c.now) }
 	c.outbox = outbox{client: c, source: seed}
 	c.startRoute()
 	c.session = startClientSession(c)

@@ -24,6 +24,8 @@ type frozen struct {
 	since, countedTo mono.Time
 	// stopped is the part of that time in which calls got no further.
 	stopped time.Duration
+	// stolen says that some of that time shows as stolen.
+	stolen bool
 }
 
 func (f *freeze) add(g freeze, sign int) {
@@ -33,9 +35,10 @@ func (f *freeze) add(g freeze, sign int) {
 
 func (n *node) freeze(f freeze) {
 	if n.countFrozen(); n.frozen.depth == 0 {
-		n.frozen.since, n.frozen.stopped = n.now, 0
+		n.frozen.since, n.frozen.stopped, n.frozen.stolen = n.now, 0, false
 	}
 	n.frozen.add(f, 1)
+	n.frozen.stolen = n.frozen.stolen || f.counted > 0
 }
 
 func (n *node) thaw(f freeze) {

@@ -43,16 +43,16 @@ func (p *pulse) beat(now mono.Time, late time.Duration) {
 	}
 }
 
-// thawed follows a time for which the process did not run.
-func (p *pulse) thawed(since, now mono.Time) {
-	if p.beatUntil(since); p.due == 0 || p.due >= now {
+// thawed follows a time for which the process did not run. A real client reads from its kernel whether that was stolen.
+func (p *pulse) thawed(f *frozen, now mono.Time) {
+	if p.beatUntil(f.since); p.due == 0 || p.due >= now {
 		return
 	}
 	var before choose.Stalls
 	if p.stalls != nil {
 		before = *p.stalls
 	}
-	if after, counts := before.With(now, now.Sub(p.due)); counts {
+	if after, counts := before.With(now, now.Sub(p.due)); counts && !f.stolen {
 		p.stalls = new(after)
 	}
 	p.beat(now, now.Sub(p.due))

@@ -68,11 +68,13 @@ func TestExtraWorkOnlyAddsPauses(t *testing.T) {
 	}
 }
 
-func TestAPausedClientSeesItsTimersRunLate(t *testing.T) {
+func TestAPausedClientCountsItsLateTimersUnlessTheTimeShowsAsStolen(t *testing.T) {
 	t.Parallel()
-	w, _ := stolenRun(t, raw.Treated, "target: [clients], share: 0.2, burst_ms: 20")
-	if s := w.clients[0].client.pulse.stalls; s == nil || *s == (choose.Stalls{}) {
-		t.Error("it saw no stall")
+	for counted, want := range map[string]bool{"false": true, "true": false} {
+		w, _ := stolenRun(t, raw.Treated, "target: [clients], share: 0.2, burst_ms: 20, counted: "+counted)
+		if s := w.clients[0].client.pulse.stalls; (s != nil && *s != (choose.Stalls{})) != want {
+			t.Errorf("where counted is %s, its stalls are %v", counted, s)
+		}
 	}
 }
 

@@ -9,6 +9,6 @@ import (
 
 var on = strings.Split(os.Getenv("EBB_OLD_GUARDS"), ",")
 
-// On reports whether EBB_OLD_GUARDS lists a name: probes, hosts, fleet, start, quiet, gatequiet or starved. With "none", there is no trial either.
+// On reports whether EBB_OLD_GUARDS lists a name: probes, noprobes, nofleet or hosts. With "none", there is no trial either.
 // "nogatecut" switches off the gate's cut for stolen time, which otherwise stays.
 func On(name string) bool { return slices.Contains(on, name) }

@@ -98,7 +98,7 @@ func (c *Chooser) Capacity(now mono.Time, pool string, cores float64, lostShards
 	c.publish(now, old, &v)
 }
 
-// SetClock gives the lease's clock, in Unix milliseconds, which stamps assignments and times quiet periods.
+// SetClock gives the lease's clock, in Unix milliseconds, which stamps assignments and numbers the trials' slices.
 func (c *Chooser) SetClock(now mono.Time, unixMs int64) {
 	v := *c.view.Load()
 	v.unixMs, v.unixAt = unixMs, now

@@ -33,11 +33,14 @@ func (old cuts) renew(statuses []*pb.CutStatus) (next cuts) {
 }
 
 func (c cut) binds(endpoint, plan string) bool {
-	return c.Plan == plan && spelling.Same(c.Endpoint, endpoint)
+	return c.Plan == plan && (c.Level != nil || spelling.Same(c.Endpoint, endpoint))
 }
 
 // turn is the time that one attempt takes of the client's rate.
 func (c cut) turn() time.Duration {
+	if c.Level != nil {
+		return 0
+	}
 	if seconds := 1 / c.ClientRate; seconds >= 0 && seconds < longestTurn.Seconds() {
 		return time.Duration(seconds * float64(time.Second))
 	}
@@ -74,6 +77,9 @@ func (c *Chooser) SetCell(now mono.Time, terms *pb.CellTerms) {
 			next.cuts = c.cellAt(now).cuts
 		} else if now < old.formerEnds {
 			next.cuts, next.formerEnds = old.cuts, old.formerEnds
+			if !old.terms.WantsSaved {
+				next.cuts = slices.Concat(old.cuts, cuts(nil).renew(old.terms.Verdicts))
+			}
 		}
 	}
 	c.cell.Store(next)
@@ -123,12 +129,16 @@ func (r *round) noteCuts(endpoint string) {
 
 // passChance is the chance that the request gets past every cut of a plan.
 func (r *round) passChance(endpoint string, plan int) float64 {
+	cell, fleet := r.doses(plan)
+	return max(min(cell, fleet, 1), 0) * r.cutsLeave(endpoint, plan)
+}
+
+// cutsLeave is passChance without the trials' schedules.
+func (r *round) cutsLeave(endpoint string, plan int) float64 {
 	chance := 1.0
 	if r.spentPlans&(1<<plan) != 0 {
 		return 0
 	} else if r.cutPlans&(1<<plan) != 0 {
-		cell, fleet := r.doses(plan)
-		chance = max(min(cell, fleet, 1), 0)
 		r.cutsOf(endpoint, plan, func(c cut) { chance *= min(max(c.Share, 0), 1) })
 	}
 	return chance

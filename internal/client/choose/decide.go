@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/harm"
 	"github.com/lanternfeed/ebb/internal/value/token"
 )
 
@@ -39,7 +40,8 @@ func (c *Chooser) second(now mono.Time, in *Input, rnd uint64, first *Decision, 
 	if c.decide(now, in, rnd, first, &d); namesBoth {
 		d.Assignment = d.Assignment.After(&first.Assignment)
 	}
-	if d.Trial = first.Trial; first.Plan != nil {
+	d.Trial = Trial{first.Trial.UnixMs, [2]Claim{first.Trial.Won[0], d.Trial.Won[0]}}
+	if first.Plan != nil {
 		d.Passed, d.PassedClass = first.Plan, first.Class
 	}
 	if d.Plan == nil && d.Reason != Holdout {
@@ -82,8 +84,6 @@ func (c *Chooser) decide(now mono.Time, in *Input, rnd uint64, first, d *Decisio
 		d.inTail, d.quickShard = tail.times.freshCount.Load() < countsPerRenewal, shardTrim >= 1
 	}
 	share := v.share(now)
-	var quiet bool
-	d.QuietPeriod, quiet = v.quietPeriodAt(now)
 	switch {
 	case v.terms.terms.Stopped:
 		d.Reason = Stopped
@@ -93,7 +93,7 @@ func (c *Chooser) decide(now mono.Time, in *Input, rnd uint64, first, d *Decisio
 	case reason != Chosen:
 		d.Reason = reason
 		v.ceilings.admit(r.bid.Segment, -1) // A ceiling is a share of all of a segment's requests.
-	case quiet || in.Barred:
+	case in.Barred:
 		d.Reason = Quiet
 	case !r.dice.roll(share):
 		if d.Reason = Ramping; share < v.lease.At(now) {
@@ -156,10 +156,11 @@ func (c *Compiled) secondChoices(first *token.Assignment) uint16 {
 // round is one decision in the making.
 type round struct {
 	*view
-	cell     *cellView
-	now      mono.Time
-	dice     dice
-	cutPlans uint16 // which are not explored
+	cell                *cellView
+	now                 mono.Time
+	dice                dice
+	cellTurn, fleetTurn harm.Turn
+	cutPlans            uint16 // which are not explored
 	// spentPlans have used up the rate that a cut allows.
 	spentPlans uint16
 	second     bool // This is the request's second choice.

@@ -42,7 +42,7 @@ type Input struct {
 	// Features count only if there are no Hints.
 	Features []feature.Feature
 	Exclude  bool
-	// Barred keeps the request from extra work, as a quiet period does. Unlike an excluded one, it counts as demand.
+	// Barred keeps the request from extra work. Unlike an excluded one, it counts as demand.
 	Barred bool
 	// Crowded is the chance that the request must do without a plan, because its process could not hold its reply.
 	Crowded float64
@@ -124,9 +124,8 @@ type Decision struct {
 	// Class is the tightness class of the attempt.
 	Class int
 	// SafeCutoff is what baseline's tail is counted against, or 0.
-	SafeCutoff  time.Duration
-	QuietPeriod QuietPeriod
-	Trial       Trial
+	SafeCutoff time.Duration
+	Trial      Trial
 
 	// wholeChance says that the token compares this request with some that never ask for a booking.
 	wholeChance bool

@@ -16,7 +16,7 @@ func (r *round) assign(d *Decision, endpoint string) {
 	plan, reason := r.winner()
 	if !r.dice.roll(r.ceilings.admit(r.bid.Segment, plan)) {
 		plan, reason, d.About = -1, Ramping, r.terms.plans[plan].Name
-	} else if r.enroll(d, plan); plan >= 0 && !r.passes(endpoint, plan) {
+	} else if d.Trial.Won[0] = r.claim(endpoint, plan); plan >= 0 && !r.passes(endpoint, plan) {
 		plan, reason, d.About = -1, Throttled, r.terms.plans[plan].Name
 	}
 	dark := -1
@@ -28,7 +28,7 @@ func (r *round) assign(d *Decision, endpoint string) {
 			plan, dark = -1, plan
 		default:
 			reason, dark = Holdout, r.terms.Dark(&r.bid, &r.charges, r.bid.segment.Bar)
-			if dark >= 0 && !r.passes(endpoint, dark) {
+			if d.Trial.Won[1] = r.claim(endpoint, dark); dark >= 0 && !r.passes(endpoint, dark) {
 				dark = -1
 			}
 		}

@@ -46,7 +46,7 @@ const (
 	Shadow
 	// ShardBusy: the plan that the request would get could not be booked on its shard.
 	ShardBusy
-	// Quiet: the request began in a quiet period.
+	// Quiet: a test of Ebb itself barred the request.
 	Quiet
 	// NoDispatcher: no relay serves as the dispatcher of the client's cell.
 	NoDispatcher

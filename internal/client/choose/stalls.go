@@ -5,12 +5,12 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
-	"github.com/lanternfeed/ebb/internal/base/oldguards"
 )
 
 // Stalls is what a process has seen of its own lateness, as under a CPU quota or beside a busy neighbor.
 // A reply that it holds then leaves late, and the CPU that plans take is baseline's. The leader sees
-// only the whole fleet, and takes seconds, so each process holds its own plans back.
+// only the whole fleet, and takes seconds, so each process holds its own plans back. A hypervisor's pauses
+// are left out, since they seldom follow the process's work. They are the trials' to judge.
 //
 // Entry i is for the stalls of at least leastStall doubled i times. The zero value has seen none.
 type Stalls [stallClasses]stallClass
@@ -61,7 +61,7 @@ func (c *stallClass) left(now mono.Time) time.Duration { return c.recovery - max
 
 // share is the part of the requests with a cutoff that may be considered for a plan. s may be nil.
 func (s *Stalls) share(now mono.Time, cutoff time.Duration) float64 {
-	if s == nil || !oldguards.On("starved") {
+	if s == nil {
 		return 1
 	}
 	i := 0

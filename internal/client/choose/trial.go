@@ -1,6 +1,9 @@
 package choose
 
 import (
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/harm"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -9,9 +12,20 @@ import (
 type Trial struct {
 	// UnixMs is when it was decided, by the lease's clock.
 	UnixMs int64
-	// Won is the plan that it would get but for them, or nil. The doses are what each left that plan.
-	Won                 *Plan
-	CellDose, FleetDose float64
+	// Won has the plan that it would get but for them and the cuts, and then the one that it would turn to: a second choice, or else a dark plan.
+	Won [2]Claim
+}
+
+// Claim is a request's to one plan, which may be nil.
+type Claim struct {
+	Plan *Plan
+	// These are the shares that all else but the cell's trial, or the fleet's, left the plan.
+	BesideCell, BesideFleet float32
+}
+
+// clockMs reads the lease's clock, in Unix milliseconds.
+func (v *view) clockMs(now mono.Time) int64 {
+	return v.unixMs + int64(now.Sub(v.unixAt)/time.Millisecond)
 }
 
 func scheduleOf(t *pb.Trial) harm.Schedule {
@@ -26,24 +40,32 @@ func scheduleOf(t *pb.Trial) harm.Schedule {
 	return s
 }
 
-func (r *round) doses(plan int) (cell, fleet float64) {
-	slice, _ := harm.SliceAt(r.clockMs(r.now))
-	name := r.terms.plans[plan].Name
-	return r.cell.trial.Dose(slice, name), r.trial.Dose(slice, name)
-}
-
-// noteTrials counts a plan as cut while either trial holds it back.
+// noteTrials tosses both coins, and counts a plan as cut while either holds it back.
 func (r *round) noteTrials() {
+	slice, _ := harm.SliceAt(r.clockMs(r.now))
+	r.cellTurn, r.fleetTurn = r.cell.trial.Turn(slice), r.trial.Turn(slice)
 	for i := range r.terms.plans {
-		if cell, fleet := r.doses(i); min(cell, fleet) < 1 {
+		if name := r.terms.plans[i].Name; !r.cellTurn.Explores(name) || !r.fleetTurn.Explores(name) {
 			r.cutPlans |= 1 << i
 		}
 	}
 }
 
-func (r *round) enroll(d *Decision, winner int) {
-	if winner >= 0 && !r.second {
-		d.Trial.Won = &r.terms.plans[winner].Plan
-		d.Trial.CellDose, d.Trial.FleetDose = r.doses(winner)
+// doses returns what each trial leaves a plan. One in shadow does no work, so they leave it alone.
+func (r *round) doses(plan int) (cell, fleet float64) {
+	p := &r.terms.plans[plan]
+	if p.terms.Mode == pb.PlanMode_PLAN_MODE_SHADOW {
+		return 1, 1
 	}
+	return r.cellTurn.Dose(p.Name), r.fleetTurn.Dose(p.Name)
+}
+
+// claim takes a plan, or -1.
+func (r *round) claim(endpoint string, plan int) Claim {
+	if plan < 0 || r.terms.plans[plan].terms.Mode == pb.PlanMode_PLAN_MODE_SHADOW {
+		return Claim{}
+	}
+	cell, fleet := r.doses(plan)
+	cut := r.cutsLeave(endpoint, plan)
+	return Claim{&r.terms.plans[plan].Plan, float32(fleet * cut), float32(cell * cut)}
 }

@@ -6,9 +6,6 @@ import (
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
-// limited is the state of a plan that has given up its growth.
-const limited = "limited"
-
 // Describe gives a cut's scope, its evidence and its next try. It follows words such as "Plan deep is held back".
 func Describe(c *pb.CutStatus) string {
 	where := "in every cell"
@@ -23,8 +20,6 @@ func Describe(c *pb.CutStatus) string {
 		next = "That ended when the plan was stopped. The plan is now returning, to see whether it comes back."
 	case stateNames[resting]:
 		next = fmt.Sprintf("That came and went with extra work. More will be tried in %.0f s.", c.NextTryS)
-	case limited:
-		next = "They have given up most of that growth, and will try again within a few minutes."
 	case stateNames[growing]:
 		next = "That came and went with extra work. More is now being tried."
 	}

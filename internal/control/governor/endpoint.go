@@ -1,7 +1,6 @@
 package governor
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/control/meter"
@@ -10,10 +9,9 @@ import (
 
 // endpoint is what a scope knows of one endpoint.
 type endpoint struct {
-	name     string
-	signals  [2]*signal // by kind
-	response *response
-	age      time.Duration
+	name    string
+	signals [2]*signal // by kind
+	age     time.Duration
 	// step is the latest step's report, which may be nil.
 	step *pb.EndpointReport
 	// times is baseline's in the latest step, and latest in the last moments.
@@ -33,8 +31,8 @@ type endpoint struct {
 	unused    time.Duration
 }
 
-func newEndpoint(name string, lag time.Duration) *endpoint {
-	return &endpoint{name: name, unwatched: cellsVerdictLasts, response: newResponse(lag), unhandled: cellsVerdictLasts, unnoticed: cellsVerdictLasts, signals: [...]*signal{newSignal(latency, name), newSignal(failures, name)}}
+func newEndpoint(name string) *endpoint {
+	return &endpoint{name: name, unwatched: cellsVerdictLasts, unhandled: cellsVerdictLasts, unnoticed: cellsVerdictLasts, signals: [...]*signal{newSignal(latency, name), newSignal(failures, name)}}
 }
 
 // observe returns the step's samples, by kind. They leave out cells that are dealing with trouble of their own, unless many are.
@@ -73,14 +71,7 @@ func (e *endpoint) observe(step Step, lag time.Duration) [2]sample {
 	} else if local.count <= times.count {
 		times, failed = times.plus(local.times(-1)), failed-localFailed
 	}
-	// Until the load is known, neither is the noise. The first readings are the reference for all others, so they must not be trusted too far.
-	load, busy := sample{}, mostBusy
-	if e.age > partialStart {
-		load, busy = sample{count: all, seconds: cmp.Or(step.ClientSeconds, seconds)}, step.Busy
-	}
 	e.age, e.times, e.latest = e.age+elapsed, times, e.latest.then(times, latestMemory)
-	e.response.queue, e.response.cellsAgree = queueAt(busy), e.unhandled < cellsFirst && busy < secondedBusy
-	e.response.observe(elapsed, times, load, e.step.GetPlans(), all)
 	return [...]sample{times, shareSample(failed, times.count+failed, seconds)}
 }
 

@@ -39,7 +39,7 @@ func (s *Scope) checkFirstLevels() bool {
 		if !s.checksFirstLevels || !g.awaitsCheck() {
 			continue
 		}
-		if g.checked = true; g.suspect() {
+		if g.checked = true; g.suspect() && (!s.tried || g.kind != latency) {
 			suspect = append(suspect, g)
 			own = own || s.runsAt(e)
 		}

@@ -59,5 +59,3 @@ func ratio(a, b float64) float64 {
 }
 
 func inSeconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
-
-func square(x float64) float64 { return x * x }

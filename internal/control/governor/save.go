@@ -68,3 +68,14 @@ func (s *Scope) Restore(saved *pb.SavedScope) {
 func amounts(values ...float64) bool {
 	return !slices.ContainsFunc(values, func(v float64) bool { return !(v >= 0 && v < 1e9) })
 }
+
+// Only returns the part of a saved scope, which may be nil, that concerns some plans. It has all the usual levels.
+func Only(saved *pb.SavedScope, concerns func(plan string) bool) *pb.SavedScope {
+	part := &pb.SavedScope{Signals: saved.GetSignals()}
+	for _, c := range saved.GetCuts() {
+		if concerns(c.Plan) {
+			part.Cuts = append(part.Cuts, c)
+		}
+	}
+	return part
+}

@@ -23,6 +23,8 @@ type Scope struct {
 	checksFirstLevels bool
 	// OnlyHosts leaves endpoints' latency and failures to the trial.
 	OnlyHosts bool
+	// tried is as in the latest step that had requests.
+	tried bool
 	// credit is the time that probes for bystanders may still take.
 	credit time.Duration
 	// services has the latest step of each. It is nil except in [Across].
@@ -40,10 +42,8 @@ type Step struct {
 	Elapsed, Covered time.Duration
 	// Endpoints must have been through a [meter.Merger].
 	Endpoints []*pb.EndpointReport
-	// ClientSeconds is the time covered, summed over clients. It is needed where Covered is only an estimate.
-	ClientSeconds float64
-	// Busy is baseline's use of its busiest pool. Only [Scope.Outlook] needs it.
-	Busy float64
+	// Tried says that a trial covers the requests. Slowdowns that are not gross are then left to it.
+	Tried bool
 	// Hosts is nil if the scope has no reserved hosts.
 	Hosts *Hosts
 }
@@ -53,6 +53,9 @@ func (s *Scope) Advance(step Step) (urgent bool) {
 	s.file(step.Endpoints)
 	elapsed := step.Elapsed
 	s.age += elapsed
+	if len(step.Endpoints) > 0 {
+		s.tried = step.Tried
+	}
 	s.credit = min(s.credit+inSeconds(probeDuty*elapsed.Seconds()), s.lag)
 	for _, w := range s.works {
 		w.observe(elapsed, s.covered(w.at, step).Seconds(), s.lag)
@@ -60,6 +63,7 @@ func (s *Scope) Advance(step Step) (urgent bool) {
 	working := slices.ContainsFunc(s.works, (*work).active)
 	observe := func(g *signal, level sample) {
 		if g.probe == nil {
+			g.onlyGross = s.tried && g.kind == latency && !s.onTrial(g)
 			g.observe(elapsed, level, working)
 		} else if g.followProbe(elapsed, level) {
 			s.judge(g)
@@ -123,7 +127,7 @@ func (s *Scope) endpoint(name string, needed bool) *endpoint {
 	if name == meter.BadName || len(s.endpoints) >= s.room && !needed {
 		return nil
 	}
-	e := newEndpoint(name, s.lag)
+	e := newEndpoint(name)
 	s.endpoints, s.byName[name] = append(s.endpoints, e), e
 	return e
 }
@@ -227,10 +231,5 @@ func (s *Scope) Forget(plan string) {
 }
 
 func (s *Scope) drop(gone func(*work) bool) {
-	for _, w := range s.works {
-		if gone(w) {
-			w.at.response.forget(w.plan)
-		}
-	}
 	s.works = slices.DeleteFunc(s.works, gone)
 }

@@ -41,6 +41,8 @@ type signal struct {
 	ahead time.Duration
 	// unheard says that what it measures is still there, but cannot be read.
 	unheard bool
+	// onlyGross says that no lesser slowdown than gross begins a spell.
+	onlyGross bool
 
 	spell *spell
 	probe *probe
@@ -107,6 +109,9 @@ func (s *signal) excess(a, b sample, sigmas float64) float64 {
 		return a.mean() - b.mean() - stolenBy
 	}
 }
+
+// jitterOf is the slowdown of some times that timers and schedulers can account for.
+func jitterOf(times sample) float64 { return math.Log1p(jitter.Seconds() / math.Exp(times.mean())) }
 
 // swell is how much slower than b a may be for having more requests. Nothing foretells that for
 // a burst, which may also take plans far past what they have ever done, so only a probe excuses it.
@@ -216,7 +221,7 @@ func (s *signal) cover(like spell) {
 
 func (s *signal) followSpell() {
 	width := s.over(s.reference())
-	if width == 0 {
+	if width == 0 || s.spell == nil && s.onlyGross && s.window(width, 0).mean()-s.reference().mean() < gross {
 		return
 	}
 	if s.spell == nil {

@@ -1,6 +1,9 @@
 package governor
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // Every constant of the governor, with its reason. A "memory" is the time in which old evidence fades to 1/e.
 // Latencies are compared as logarithms, so 0.05 is about 5%.
@@ -9,6 +12,8 @@ import "time"
 const (
 	// Baseline is slower if it takes slowerBy longer, plus the jitter of timers and schedulers. The promise allows 10% in all.
 	slowerBy, jitter = 0.04, 500 * time.Microsecond
+	// Where a trial judges lesser slowdowns, only one of gross is trouble.
+	gross = math.Ln2
 	// Queues grow faster than the requests in them, by about swellPower. That excuses a slowdown of up to mostSwell, short of a burst of burstRatio.
 	swellPower, mostSwell, burstRatio = 2, 0.5, 2.5
 	// Too many fail if they are failuresRatio times the usual share, plus failuresBy. A sample with none may have just missed
@@ -41,14 +46,14 @@ const (
 	partialStart = 1250 * time.Millisecond
 	// A signal's first firstLook counts as usual, once that is checked against bareSpan or leastReading requests without the
 	// plans. A probe for that has at least leastBare requests.
-	firstLook, bareSpan, leastBare = 3 * time.Second, time.Second, 50
+	firstLook, bareSpan, leastReading, leastBare = 3 * time.Second, time.Second, 200, 50
 
 	recentMemory = 20 * time.Second
 	workMemory   = 10 * time.Second
 	forgetAfter  = 10 * time.Minute
 	// These bound what clients can make a scope hold.
-	maxEndpoints, maxWorks, maxDoses = 256, 1024, 32
-	maxEndpointsAcross               = 4096
+	maxEndpoints, maxWorks = 256, 1024
+	maxEndpointsAcross     = 4096
 )
 
 // mostRise is how far one probe moves the usual level, by kind. Worse trouble is tested again from time to time.
@@ -105,6 +110,8 @@ const (
 	shortRest, shortShare = 15 * time.Second, 0.15
 	// Growth after a cut is compared with the last restedMemory before it. That is done at every step, so it takes relapseSigmas to end it.
 	restedMemory, relapseSigmas = 3 * time.Second, 3
+	// Latency over latestMemory that is hintFrom and hintSigmas above that hints at a relapse.
+	latestMemory, hintFrom, hintSigmas = 1250 * time.Millisecond, 0.03, 1.7
 	// For alibiLasts after trouble was seen without the plans, it must follow them moreTrials more times to convict them.
 	alibiLasts, moreTrials = 5 * time.Minute, 2
 	// At clearedRatio times the rate that did harm, the harm has passed.
@@ -113,61 +120,4 @@ const (
 	turnLasts, liftAfter = 10 * time.Second, 75 * time.Second
 	// That takes liftBarredAfter if the plan cannot run, or its endpoint has under leastRequests a second.
 	liftBarredAfter, leastRequests = 24 * time.Hour, 0.01
-)
-
-// Responses.
-const (
-	// A reading has leastReading requests, and spans readingLags of the scope's lag. Their times are taken to vary by at least leastSpread.
-	leastReading, readingLags, leastSpread = 200, 0.6, 0.1
-	// A reading's clumping is expected to be leastClumping, plus queueClumping times the square of the hosts' queue.
-	queueClumping, readingClumpMemory = 2.7, 30 * time.Second
-	// How latency follows the number of requests is first taken from that queue too. It is trusted within nearLoad.
-	perLoadVariance, nearLoad = 0.1, 0.3
-	// At first latency may be anything, and a plan may well double it if every request has it.
-	baseVariance, perWorkVariance = 100, 0.5
-	// In a second, latency wanders by baseDrift times the queue, and a plan's effect by perWorkDrift of itself. So shown harm is tried again within a few minutes.
-	baseDrift, perWorkDrift = 0.004, 0.045
-	// Growth is measured from the share that a plan has had over usualDoseMemory.
-	usualDoseMemory = time.Minute
-	// No reading counts for over mostSigmas, but one that is contradictsSigmas against a verdict puts that in doubt.
-	mostSigmas, contradictsSigmas = 3, 4
-	// One that is out by grossFrom and grossSigmas is passed over, for up to longestStall. Nor is a shorter slowdown harm.
-	grossFrom, grossSigmas, longestStall = 0.1, 6, 2250 * time.Millisecond
-)
-
-// Allowances.
-const (
-	// Plans start with firstShare of their requests between them, and gain growthShare a second: harm takes up to
-	// 2 s to show, and this is what can be added meanwhile. Thin traffic has the least rates instead.
-	firstShare, leastFirst   = 0.05, 100
-	growthShare, leastGrowth = 0.05, 50
-	// For a new fleet's firstMeasure they get only leastShare of that, so that baseline is seen without them.
-	firstMeasure = 2750 * time.Millisecond
-	// Under leastWatched requests a second, not even gross harm shows in that time.
-	leastWatched = 200
-	// Growth slows to leastPace while latency over latestMemory is hintFrom and hintSigmas above what it is without
-	// the plan, and begins to at half of that. It goes on, since a hint on busy hosts is often chance, and only more work can show that it is not.
-	latestMemory, hintFrom, hintSigmas, leastPace = 1250 * time.Millisecond, 0.015, 1.7, 0.3
-	// A slowdown of plainHint times that is no chance, and stops growth.
-	plainHint = 2.5
-	// Under noisyQueue a hint means more, and the least pace is turnsBack lower for each request less in the queue.
-	noisyQueue, turnsBack = 1.5, 1.5
-	// hintFrom and hintSigmas grow with the queue at the busiest hosts, which is taken to be at least leastQueue, and as at mostBusy at most. Cells assume typicalBusy.
-	leastQueue, mostBusy, typicalBusy = 0.5, 0.75, 0.5
-	// A plan harms baseline if it adds harmsBy, at harmsSigmas, and until that is under stillHarmsSigmas.
-	// It then keeps to what would add harmlessBy, but to no less than leastShare of its first allowance.
-	harmsBy, harmsSigmas, stillHarmsSigmas, harmlessBy = 0.05, 2.25, 1, 0.015
-	// Cells that see trouble too count for secondedSigmas, since they do so in only one healthy start of 40.
-	// Past secondedBusy, latency clumps far more than their firstClumping. They then do so in up to half, and count for nothing.
-	// A verdict lasts firstRest at most. Their agreement, and each repeat, doubles that termDoublings times.
-	secondedSigmas, secondedBusy, termDoublings = 1, 0.7, 2
-	// Giving up the growth tests that verdict, which takes harmStands.
-	harmStands = 5 * time.Second
-	// An allowance grows until it is allowanceRoom times the plan's attempts, so that their noise meets no toll.
-	// It slows, down to idlePace, while under leastRunning of it begins work.
-	allowanceRoom, leastRunning, idlePace = 1.25, 0.1, 0.05
-	// Runs that pass leapRatio times what is proven have not grown there.
-	leapRatio = 2
-	// A plan has stopped growing after settleAfter away from its allowance. Until then shownShare of that counts as shown.
-	settleAfter, shownShare = 3 * time.Second, 0.5
 )

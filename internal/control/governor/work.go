@@ -71,7 +71,7 @@ func (w *work) grew() bool {
 // slowsAgain reports whether baseline is a little slower than it was while the plan rested.
 func (w *work) slowsAgain() bool {
 	now := w.at.latest
-	return now.mean()-w.rested.mean()-swell(now, w.rested) > leastHint(now, queueAt(typicalBusy))
+	return now.mean()-w.rested.mean()-swell(now, w.rested) > max(hintFrom, jitterOf(now)/2)+hintSigmas*math.Sqrt(ratio(now.variance(), now.count))
 }
 
 // clearlySlower reports whether that is beyond the endpoint's own noise.

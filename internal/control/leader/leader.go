@@ -133,7 +133,7 @@ func (l *Leader) Hear(req *ebbv1.RelayRequest) (thinkFirst bool) {
 // Renew answers a relay's request, received at or before now. Only a relay's latest request needs an answer.
 // It returns nil if the leader's own lease has run out. That runs from the last Confirm or the last Plan, neither of which waits for pricing.
 // Each service's terms run from its own last turn, so one that is stuck ends only its own clients' leases.
-// unixMs is the wall clock that stamps tokens and times quiet periods.
+// unixMs is the wall clock that stamps tokens and numbers the trials' slices.
 func (l *Leader) Renew(now mono.Time, req *ebbv1.RelayRequest, unixMs int64) *ebbv1.RelayGrant {
 	l.mu.Lock()
 	defer l.mu.Unlock()

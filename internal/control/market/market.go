@@ -148,14 +148,14 @@ func (m *Market) size(b *bid, plan int) float64 {
 	return b.Charged(plan) * min(m.mostSize/b.Size, 1)
 }
 
-// Offered returns the share of requests that could get a plan, and the set of all plans that those could get.
-func (m *Market) Offered(plan int) (share float64, rivals uint16) {
+// Offered returns the share of requests that could get a plan.
+func (m *Market) Offered(plan int) (share float64) {
 	for i := range m.bids {
 		if b := &m.bids[i]; b.Plans&(1<<plan) != 0 {
-			share, rivals = share+b.share, rivals|b.Plans
+			share += b.share
 		}
 	}
-	return share, rivals
+	return share
 }
 
 // rate is the requests a second of all zones.
@@ -165,9 +165,6 @@ func (m *Market) rate() (sum float64) {
 	}
 	return sum
 }
-
-// Attempts is how many requests a second attempt each plan.
-func (m *Market) Attempts() [choose.MaxPlans]float64 { return m.demand().attempts }
 
 // boundAttempts is what a plan's limit on attempts applies to.
 func (m *Market) boundAttempts(plan int) float64 {

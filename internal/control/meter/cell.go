@@ -49,6 +49,7 @@ func (m *cellMeter) note(d *choose.Decision) {
 // countBaseline counts a request's baseline in t, which is for the leader, and for the dispatcher too.
 func (c *Client) countBaseline(t *clientTally, in *choose.Input, d *choose.Decision, ending choose.Reason, went timing) *endpointTally {
 	endpoint, took, failed := in.MeasuredAs(), went.took, went.failed
+	t.inTrials++
 	t.slices.count(in, d, went, true)
 	e := entry(&t.endpoints, endpoint, t.roomFor(endpoint))
 	e.count(d, ending, took, in.Units(), failed)
@@ -62,6 +63,7 @@ func (c *Client) countBaseline(t *clientTally, in *choose.Input, d *choose.Decis
 	}
 	s := stripe.Lock(&c.cell.tallies)
 	s.Value.requests++
+	s.Value.inTrials++
 	s.Value.slices.count(in, d, went, false)
 	s.Value.unixMs = d.Trial.UnixMs + (took + went.held).Milliseconds()
 	inCell := entry(&s.Value.endpoints, endpoint, s.Value.roomFor(endpoint))
@@ -94,20 +96,25 @@ const Probing = "probing"
 
 func isProbe(c *pb.CutStatus) bool { return c.State == Probing }
 
+type cutKey struct {
+	cell, endpoint, plan string
+	byTrial              bool
+}
+
 // cutTable has the latest word on each of the cells' cuts.
 type cutTable struct {
-	table[[3]string, *pb.CutStatus]
+	table[cutKey, *pb.CutStatus]
 }
 
 func (t *cutTable) merge(cuts []*pb.CutStatus) {
 	for _, c := range cuts {
-		if max(len(c.Cell), len(c.Endpoint), len(c.Plan), len(c.State)) <= MaxName && len(c.Version)+proto.Size(c.Lasting) <= maxEvidence &&
+		if max(len(c.Cell), len(c.Endpoint), len(c.Plan), len(c.State)) <= MaxName && len(c.Version)+proto.Size(c.Lasting)+proto.Size(c.Level) <= maxEvidence &&
 			len(c.Evidence) <= maxEvidence && amount(c.NextTryS) == c.NextTryS {
-			*findOrAdd(&t.table, [3]string{c.Cell, c.Endpoint, c.Plan}, maxCuts) = c
+			*findOrAdd(&t.table, cutKey{c.Cell, c.Endpoint, c.Plan, c.Level != nil}, maxCuts) = c
 		}
 	}
 }
 
 func (t *cutTable) report() []*pb.CutStatus {
-	return list(&t.table, func(_ [3]string, c **pb.CutStatus) *pb.CutStatus { return *c })
+	return list(&t.table, func(_ cutKey, c **pb.CutStatus) *pb.CutStatus { return *c })
 }

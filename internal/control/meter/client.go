@@ -43,7 +43,6 @@ func (c *Client) Observe(in *choose.Input, d choose.Decision, baselineTook time.
 	t := &s.Value
 	c.count(t, in, &d, ending)
 	e := c.countBaseline(t, in, &d, ending, timing{took: baselineTook, held: addedWait})
-	e.periods.add(d.QuietPeriod, baselineTook)
 	if d.Plan != nil {
 		e.addedWait.Add(addedWait)
 		outcome := ending

@@ -28,6 +28,7 @@ type clientTally struct {
 	troubles  troubles
 	cuts      cutTable
 	slices    Slices
+	inTrials  uint64
 	// unixMs is when the latest request ended. Only the dispatcher is told.
 	unixMs int64
 	// cell is the terms that the client last had from its dispatcher, or nil.
@@ -82,6 +83,7 @@ func (t *clientTally) merge(r *pb.ClientReport) {
 	t.placeFailures(r)
 	t.cuts.merge(r.Cuts)
 	t.slices.Merge(r.Slices)
+	t.inTrials += min(r.InTrials, r.Requests)
 	for _, e := range r.Endings {
 		if e.Reason < uint32(choose.Reasons) && e.Count <= r.Requests && len(e.Segment) <= MaxName && len(e.Plan) <= MaxName {
 			into := findOrAdd(&t.endings, endingKey{e.Segment, e.Plan, choose.Reason(e.Reason)}, maxEndings)
@@ -168,6 +170,7 @@ func (t *clientTally) report() *pb.ClientReport {
 		Offers:         t.offers.kept,
 		Cuts:           t.cuts.report(),
 		Slices:         t.slices.report(),
+		InTrials:       t.inTrials,
 		UnixMs:         t.unixMs,
 		Endpoints:      list(&t.endpoints, reportEndpoint),
 		Zones:          list(&t.zones, reportZone),

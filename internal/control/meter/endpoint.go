@@ -11,7 +11,6 @@ import (
 // endpointTally is a pb.EndpointReport in the making.
 type endpointTally struct {
 	baseline, perSize, addedWait, troubled Sketch
-	periods                                quietTallies
 	failed, troubledFailed                 uint64
 	plans                                  table[string, planTally]
 	seconds                                float64
@@ -76,7 +75,6 @@ func (e *endpointTally) merge(r *pb.EndpointReport, requests uint64, seconds flo
 	e.addedWait.MergeProto(r.AddedWait)
 	e.troubled.MergeProto(r.Troubled)
 	e.inCells = e.inCells || r.InCells
-	e.periods.merge(r.QuietPeriods)
 	e.failed += min(r.Failed, requests)
 	e.troubledFailed += min(r.TroubledFailed, r.Failed, requests)
 	e.seconds += min(amount(r.ClientSeconds), seconds)
@@ -98,7 +96,7 @@ func reportEndpoint(name string, e *endpointTally) *pb.EndpointReport {
 		e.troubled, e.troubledFailed = e.baseline, e.failed
 	}
 	return &pb.EndpointReport{
-		Name: name, Baseline: e.baseline.Proto(), PerSize: e.perSize.Proto(), AddedWait: e.addedWait.Proto(), QuietPeriods: e.periods.report(),
+		Name: name, Baseline: e.baseline.Proto(), PerSize: e.perSize.Proto(), AddedWait: e.addedWait.Proto(),
 		Failed: e.failed, Troubled: e.troubled.Proto(), TroubledFailed: e.troubledFailed, ClientSeconds: e.seconds, InCells: e.inCells,
 		Plans: list(&e.plans, func(plan string, p *planTally) *pb.PlanCount {
 			return &pb.PlanCount{

@@ -66,16 +66,9 @@ func (s *Slices) count(in *choose.Input, d *choose.Decision, t timing, forLeader
 	into := findOrAdd(&s.table, sliceKey{slice, forLeader && cell.GetTesting()}, maxSlices)
 	into.requests, into.cell = into.requests+1, joinCells(into.cell, cell.GetSeed())
 	into.cutoffMs = max(into.cutoffMs, max(d.Cutoff, d.SafeCutoff).Milliseconds())
-	if won := d.Trial.Won; won != nil {
-		p, allowed := findOrAdd(&into.plans, won.Name, choose.MaxPlans), d.Trial.FleetDose
-		if forLeader {
-			allowed = d.Trial.CellDose
-		}
-		p.version, p.wanted, p.allowed, p.costMs = won.Version, p.wanted+1, p.allowed+allowed, 0
-		p.apart = true
-		for _, stage := range won.Stages {
-			p.apart = p.apart && stage.Kind == pb.StageKind_STAGE_KIND_GATED && !stage.Reserved
-			p.costMs += stage.Cost.Seconds() * 1e3
+	for _, won := range d.Trial.Won {
+		if won.Plan != nil {
+			findOrAdd(&into.plans, won.Plan.Name, choose.MaxPlans).count(won, forLeader)
 		}
 	}
 	if !counts {
@@ -94,6 +87,18 @@ func (s *Slices) count(in *choose.Input, d *choose.Decision, t timing, forLeader
 		t.took = reply
 	}
 	e.times.Add(t.took)
+}
+
+func (p *slicePlan) count(won choose.Claim, forLeader bool) {
+	allowed := won.BesideCell
+	if forLeader {
+		allowed = won.BesideFleet
+	}
+	p.version, p.wanted, p.allowed, p.costMs, p.apart = won.Plan.Version, p.wanted+1, p.allowed+float64(allowed), 0, true
+	for _, stage := range won.Plan.Stages {
+		p.apart = p.apart && stage.Kind == pb.StageKind_STAGE_KIND_GATED && !stage.Reserved
+		p.costMs += stage.Cost.Seconds() * 1e3
+	}
 }
 
 func joinCells(a, b uint64) uint64 {

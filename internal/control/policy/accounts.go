@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/lanternfeed/ebb/internal/base/spelling"
-	"github.com/lanternfeed/ebb/internal/control/governor"
 	"github.com/lanternfeed/ebb/internal/ops/config"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -23,10 +22,9 @@ type account struct {
 	// uncounted says that the cost began before replies were counted.
 	uncounted bool
 	// imported are the parts of all the above that other clusters spent. It is replaced, and never changed.
-	imported  []*pb.PlanCost
-	allowance governor.Allowance
-	// tested is how many attempts a second ran when the front ends were tested.
-	tested  float64
+	imported []*pb.PlanCost
+	// level is the fleet's trial's, or nil if the version has not run.
+	level   *pb.TrialCut
 	inCells keptCuts
 	// shelved has the leader's cuts while the version is not configured.
 	shelved []*pb.SavedCut
@@ -51,7 +49,7 @@ func restoreAccounts(saved []*pb.SavedPlan) (all accounts) {
 		all = append(all, &account{
 			name: s.Name, version: s.Version, total: spending{s.CpuSeconds, s.DeliveredSeconds}, money: s.Cost, poolCosts: restorePoolCosts(s.PoolCosts),
 			replies: s.GetEnhancedReplies(), uncounted: s.EnhancedReplies == nil && s.DeliveredSeconds > 0,
-			imported: s.Imported, allowance: restoreAllowance(s), tested: s.TestedRuns,
+			imported: s.Imported, level: s.Level,
 			inCells: keptCuts(nil).with(s.CellCuts), shelved: s.Cuts,
 		})
 	}
@@ -60,11 +58,10 @@ func restoreAccounts(saved []*pb.SavedPlan) (all accounts) {
 
 func (all accounts) save() (saved []*pb.SavedPlan) {
 	for _, a := range all {
-		attempts, runs := a.allowance.Shown()
 		saved = append(saved, &pb.SavedPlan{
 			Name: a.name, Version: a.version, CpuSeconds: a.total.used, DeliveredSeconds: a.total.delivered, Cost: a.money, PoolCosts: a.savePoolCosts(),
-			EnhancedReplies: a.enhancedReplies(), Imported: a.imported, HarmlessAttempts: &attempts, HarmlessRuns: &runs, TestedRuns: a.tested,
-			Retreat: a.allowance.Retreat(), CellCuts: a.inCells.save(), Cuts: a.shelved,
+			EnhancedReplies: a.enhancedReplies(), Imported: a.imported,
+			Level: a.level, CellCuts: a.inCells.save(), Cuts: a.shelved,
 		})
 	}
 	return saved

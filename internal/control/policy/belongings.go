@@ -19,10 +19,11 @@ import (
 
 // Belongings returns those of all the plans that the service knows of.
 func (b *Brain) Belongings() *pb.Belongings {
+	b.noteLevels()
 	all := &pb.Belongings{Plans: b.accounts.save(), Withdrawals: b.values.withdrawn.save(b.plans), Governor: b.scope.Save(), Features: b.featureTerms()}
-	all.Governor.Verdicts, all.Governor.Cuts = b.scope.Verdicts(), b.withOthers(all.Governor.Cuts)
+	all.Governor.Cuts = b.withOthers(all.Governor.Cuts)
 	for _, p := range b.pools {
-		all.Pools = append(all.Pools, &pb.SavedPool{Name: p.Name, Share: p.share, CutBy: p.cutBy, Surplus: p.surplusShare, FullReadNs: int64(p.store.fullRead)})
+		all.Pools = append(all.Pools, &pb.SavedPool{Name: p.Name, Surplus: p.surplusShare, FullReadNs: int64(p.store.fullRead)})
 	}
 	return all
 }
@@ -118,6 +119,7 @@ func (b *Brain) Release(foreign func(plan string) bool) {
 
 // Adopt takes the belongings of plans that come from another service, after SetConfig has given it those plans.
 func (b *Brain) Adopt(now mono.Time, more *pb.Belongings) {
+	b.noteLevels()
 	for _, moved := range restoreAccounts(more.Plans) {
 		if own := b.accounts.find(moved.name, moved.version); own != nil {
 			*own = *moved
@@ -128,11 +130,13 @@ func (b *Brain) Adopt(now mono.Time, more *pb.Belongings) {
 	for _, p := range b.plans {
 		p.Name = p.name
 	}
+	b.restoreLevels()
 	b.Merge(now, more)
 }
 
 // Merge is Adopt for plans that may have run here too. It leaves their totals of cost alone, and lifts no restraint. Repeating it changes nothing.
 func (b *Brain) Merge(now mono.Time, more *pb.Belongings) {
+	b.noteLevels()
 	for _, other := range restoreAccounts(more.Plans) {
 		if own := b.accounts.find(other.name, other.version); own != nil {
 			if own.inCells = own.inCells.with(other.inCells.save()); own.shelved == nil {
@@ -141,13 +145,14 @@ func (b *Brain) Merge(now mono.Time, more *pb.Belongings) {
 			if own.poolCosts == nil { // All its cost is then the other's, and follows a change of price as it did there.
 				own.poolCosts = other.poolCosts
 			}
-			if _, runs := own.allowance.Shown(); runs == 0 && other.allowance.Retreat() != nil { // Growth that was harmless elsewhere is no reason to skip the safe start.
-				own.allowance, own.tested = other.allowance, other.tested
+			if isDeeper(other.level, own.level) { // Growth that was harmless elsewhere is no reason to start in full.
+				own.level = other.level
 			}
 		}
 	}
 	b.unshelveCuts()
-	b.restrain(now, more)
+	b.restoreLevels()
+	b.restrain(more)
 	b.traffic.features.Adopt(now, more.Features)
 	if b.stale = true; len(more.Withdrawals) > 0 {
 		b.command(now, true)
@@ -155,7 +160,7 @@ func (b *Brain) Merge(now mono.Time, more *pb.Belongings) {
 }
 
 // restrain adds withdrawals and cuts to those that the service has. A cut holds only for the version that it was made for.
-func (b *Brain) restrain(now mono.Time, by *pb.Belongings) {
+func (b *Brain) restrain(by *pb.Belongings) {
 	for _, w := range by.Withdrawals {
 		b.values.withdrawn.merge(w)
 	}
@@ -164,12 +169,9 @@ func (b *Brain) restrain(now mono.Time, by *pb.Belongings) {
 		return slices.ContainsFunc(b.plans, func(p *plan) bool { return p.is(name, latest.GetVersion()) })
 	})
 	b.scope.Restore(held)
-	b.scope.RestoreVerdicts(held.Verdicts)
 	for _, p := range b.pools {
 		saved := named(by.Pools, p.Name)
 		p.store.fullRead = max(p.store.fullRead, time.Duration(saved.GetFullReadNs()))
-		if p.surplusShare = cmp.Or(p.surplusShare, saved.GetSurplus()); saved.GetCutBy() != pb.HarmTest_HARM_TEST_NONE && saved.Share < p.share {
-			p.limiter = limiter{max(saved.Share, frontEndsLeastShare), saved.CutBy, now}
-		}
+		p.surplusShare = cmp.Or(p.surplusShare, saved.GetSurplus())
 	}
 }

@@ -86,9 +86,11 @@ type Brain struct {
 	excluded  map[string]*tail.Tail
 	spellings otherSpellings
 	values    values
-	frontEnds frontEndTest
+	clock     leaseClock
 	scope     *governor.Scope
 	trial     *trial.Runner
+	// verdicts are the trial's, as of its latest schedule.
+	verdicts []*pb.CutStatus
 	// forOthers is what holds the plans back for their harm to other services.
 	forOthers governor.Held
 	// cellCuts has what clients told of their cells' cuts in each of the last few steps.
@@ -129,7 +131,6 @@ func New(cfg *config.Config, saved *pb.PolicyState, now mono.Time, seed uint64) 
 		excluded:  map[string]*tail.Tail{},
 		spellings: otherSpellings{},
 		values:    values{adopted: map[valueKey]value{}, withdrawn: withdrawals{}},
-		frontEnds: newFrontEndTest(),
 		scope:     governor.NewScope(reportCovers),
 		trial:     trial.ForFleet(seed),
 		learnedAt: now, savedAt: now, resumedAt: now,
@@ -159,16 +160,18 @@ func (b *Brain) SetConfig(now mono.Time, cfg *config.Config) {
 	if b.cfg != nil && cfg.Digest != 0 && cfg.Digest == b.cfg.Digest {
 		return
 	}
+	b.noteLevels()
 	b.cfg, b.market = cfg, nil
 	b.traffic.configure(cfg.Segments)
 	b.values.missingAtRandom = cfg.Measure.MissingAtRandom
-	b.pools = reconfigure(b.pools, cfg.Pools, (*pool).adopt, func(c config.Pool) *pool { return newPool(now, c) })
+	b.pools = reconfigure(b.pools, cfg.Pools, (*pool).adopt, newPool)
 	b.caps = reconfigure(b.caps, cfg.Caps, (*capState).adopt, newCap)
 	before := b.plans
 	b.plans = reconfigure(b.plans, cfg.Plans, (*plan).adopt, newPlan)
 	for _, p := range before {
 		if !slices.Contains(b.plans, p) {
 			b.shelveCuts(p)
+			b.trial.Forget(p.Name)
 		}
 	}
 	for _, p := range b.plans {
@@ -177,6 +180,7 @@ func (b *Brain) SetConfig(now mono.Time, cfg *config.Config) {
 		p.reprice(cfg.Pools)
 	}
 	b.unshelveCuts()
+	b.restoreLevels()
 	b.Gates(now, b.gates)
 	b.command(now, true)
 }
@@ -283,10 +287,6 @@ func (b *Brain) learn(now mono.Time, elapsed time.Duration) {
 	for _, p := range b.pools {
 		p.learnQueued()
 	}
-	for _, p := range b.plans {
-		p.learnRuns(r.GetClients(), b.traffic.clients)
-	}
-	b.limitHarm(now, elapsed, r)
 	b.govern(elapsed, r.GetClients())
 	for _, c := range b.caps {
 		c.learn(elapsed, r)
@@ -326,7 +326,7 @@ func (b *Brain) publish(now mono.Time) {
 	}
 	b.out.Pools, b.out.Caps = map[string]Budget{}, map[string]float64{}
 	for _, p := range b.pools {
-		b.out.Pools[p.Name] = Budget{Share: min(p.share, b.allowed()), Opportunistic: p.Opportunistic}
+		b.out.Pools[p.Name] = Budget{Share: b.allowed(), Opportunistic: p.Opportunistic}
 	}
 	for _, c := range b.caps {
 		b.out.Caps[c.Name] = c.PerSecond

@@ -17,13 +17,10 @@ import (
 
 const second = time.Second
 
-// settled returns a world 8 s after a cold start, with no tick to come and shares that move only after a cut.
+// settled returns a world 8 s after a cold start, with no tick to come.
 func settled(t testing.TB, text string) *world {
 	w := newWorld(t, text)
 	w.brain.tickAt = mono.Time(time.Hour)
-	for _, p := range w.brain.pools {
-		p.moved = w.brain.tickAt
-	}
 	w.run(8 * second)
 	return w
 }

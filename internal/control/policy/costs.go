@@ -112,7 +112,7 @@ func (b *Brain) learnCosts(i int, elapsed time.Duration, r *pb.Report) {
 	ran := slices.ContainsFunc(work, measuredWork.ran)
 	pricedOut := !ran && p.Mode >= pb.PlanMode_PLAN_MODE_DARK && b.traffic.sinceRequest <= 2*step && b.market.PricesOut(i)
 	trusted := costTrusted
-	if !math.IsInf(b.cutTo(p), 1) || slices.ContainsFunc(b.pools, func(on *pool) bool { return on.cutBy != pb.HarmTest_HARM_TEST_NONE && p.runsOn(on.Name) }) {
+	if !math.IsInf(b.cutTo(p), 1) {
 		trusted = costTrustedInCut
 	}
 	for j := range work {

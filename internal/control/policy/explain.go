@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"strings"
 	"time"
@@ -79,7 +78,7 @@ func (b *Brain) Explain(_ mono.Time, name string) (*pb.Explanation, error) {
 		zones = b.explainZones(name, b.sampleCauses(p), shares)
 		unchosenCauses(name, recent, shares)
 		b.endingCauses(b.plans[p], recent, shares)
-		b.cutCauses(name, recent, shares)
+		b.cutCauses(b.plans[p], recent, shares)
 	}
 	e := &pb.Explanation{Plan: name, Coverage: recent.share(name, choose.Enhanced), Zones: zones}
 	balance(shares, 1-e.Coverage)
@@ -114,7 +113,6 @@ func unchosenCauses(plan string, recent *recentEndings, shares map[cause]float64
 		{"ramping", "", "These clients are phasing extra work in under a new lease."}:                                                     recent.share("", choose.Ramping),
 		{"starved", "", "These clients are short of CPU, and hold their own plans back."}:                                                 recent.share("", choose.Starved),
 		{"crowded", "", "These clients have no room to hold more replies for their plans. If they have workers to spare, state MaxHeld."}: recent.share("", choose.Crowded),
-		{"quiet", "", "These began in a quiet period, which tests for harm."}:                                                             recent.share("", choose.Quiet),
 	}
 	var all float64
 	for _, share := range unchosen {
@@ -143,7 +141,7 @@ func (b *Brain) endingCauses(p *plan, recent *recentEndings, shares map[cause]fl
 		refused = restingText
 	}
 	// Clients that know of no toll are held back by their ceilings instead.
-	shares[cause{"ramping", name, rampingText}] = max(recent.share(name, choose.Ramping)-shares[b.tollCause(name)], 0)
+	shares[cause{"ramping", name, rampingText}] = max(recent.share(name, choose.Ramping)-shares[tollCause(name)], 0)
 	shares[cause{"gates", name, refused}] = recent.share(name, choose.Refused)
 	shares[cause{"shard", name, shardText}] = recent.share(name, choose.ShardBusy)
 	shares[cause{"cutoff", name, lateText}] = recent.share(name, choose.Late)
@@ -156,10 +154,7 @@ func (b *Brain) endingCauses(p *plan, recent *recentEndings, shares map[cause]fl
 	noHost := recent.share(name, choose.NoCapacity) + recent.share(name, choose.NoDispatcher)
 	for _, t := range troubles {
 		if t.Cause == string(failure.NoDispatcher) {
-			// A plan that cannot run hardly grows, and as many of those that its toll keeps out would have had none.
-			tolled := shares[b.tollCause(name)] * min(ratio(t.Share, recent.chose(name)), 1)
-			shares[b.tollCause(name)] -= tolled
-			shares[cause{"dispatcher", "", fmt.Sprintf("Clients have no dispatcher that serves their cell: %q.", t.Text)}] = t.Share + tolled
+			shares[cause{"dispatcher", "", fmt.Sprintf("Clients have no dispatcher that serves their cell: %q.", t.Text)}] = t.Share
 			noHost -= t.Share
 		}
 	}
@@ -302,13 +297,6 @@ func (b *Brain) causeFor(v *market.Verdict, p int) (cause, float64) {
 	return b.dearest(p, v.Zone, v.Dearest()), 1
 }
 
-func (b *Brain) tollCause(name string) cause {
-	if slices.ContainsFunc(b.plans, func(p *plan) bool { return p.Name == name && !math.IsInf(b.cutTo(p), 1) }) {
-		return cause{kind: "guard", name: name}
-	}
-	return cause{"ramping", name, growingText}
-}
-
 // strayGate is a sentence to add to a cause, or nothing.
 func (b *Brain) strayGate() string {
 	if notes := b.strayGates(); len(notes) > 0 {
@@ -327,7 +315,7 @@ func (b *Brain) dearest(p int, zone string, item market.Item) cause {
 	case item.Toll && b.limitedTo(b.plans[p]) < b.mostAttempts(b.plans[p]):
 		return cause{"limit", b.plans[p].Name, "An operator has limited the plan. `ebb limit 100% --plan %s` lifts that."}
 	case item.Toll:
-		return b.tollCause(b.plans[p].Name)
+		return tollCause(b.plans[p].Name)
 	case item.Cap != "":
 		return cause{"cap", item.Cap, "Cap %s is used up by more valuable requests."}
 	case closed && b.limitIn(strictest) == 0, !closed && pool.booking(b.limitIn(strictest)) < pool.booking(b.limit):
@@ -340,16 +328,12 @@ func (b *Brain) dearest(p int, zone string, item market.Item) cause {
 		return cause{"pool", pool.Name, "These requests' cells have " + noLiveGate + " of %s, and none is on loan to them. Others may need those more, or be too far away to pay."}
 	case closed:
 		return cause{"pool", pool.Name, "Pool %s has " + noLiveGate + ", or no spare capacity." + b.strayGate()}
-	case pool.share < b.limit && pool.cutBy == pb.HarmTest_HARM_TEST_FRONT_ENDS:
-		return cause{"guard", "", "Extra work slowed baseline at the clients, so every pool's share was cut."}
 	case pool.booking(b.limit) < pool.booking(1):
 		return cause{"limit", pool.Name, fmt.Sprintf("An operator has limited extra work to %.0f%% of the spare capacity of %%s.", b.limit*100)}
 	case pool.Store:
 		return b.storeCause(pool)
 	case item.DearShard != nil:
 		return cause{"shard", pool.Name + "/" + *item.DearShard, "Shard %s is fuller than the others."}
-	case pool.cutBy == pb.HarmTest_HARM_TEST_GATES:
-		return cause{"pool", pool.Name, "The budget of pool %s was cut, because extra work slowed baseline there."}
 	case pool.holdsBack():
 		return cause{"gates", pool.Name, heldBackText}
 	}

@@ -9,10 +9,10 @@ import (
 	"github.com/lanternfeed/ebb/internal/base/knownbug"
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/base/slowtest"
-	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+	"github.com/lanternfeed/ebb/internal/client/choose"
 )
 
-// guarded is a world with periods, whose baseline takes slow(busy) times as long, where
+// guarded is a world with a trial, whose baseline takes slow(busy) times as long, where
 // busy is the share of the last few dozen requests that attempted a plan.
 func guarded(t *testing.T, slow func(w *world, busy float64) float64) *world {
 	w := newWorld(t, twoLevers)
@@ -26,34 +26,8 @@ func guarded(t *testing.T, slow func(w *world, busy float64) float64) *world {
 	return w
 }
 
-// The tests of how the limiter answers harm leave the governor out, since it would cut first.
-func TestHarmAtFrontEndsIsCutAndWorkComesBack(t *testing.T) {
-	slowtest.Sweep(t)
-	t.Parallel()
-	harm := 0.0
-	w := guarded(t, func(_ *world, busy float64) float64 { return 1 + harm*busy })
-	w.ungoverned = true
-	w.run(15 * second)
-	free := w.run(5 * second)["attempts"]
-
-	harm = 1
-	w.run(20 * second)
-	w.within("attempts under harm", w.run(5 * second)["attempts"]/free, 0.02, 0.4)
-	w.within("the cutoff under harm, over the p99 with none", millis(w.cutoff())/60, 0.8, 1)
-	w.blames("big", "guard", "", 0.3)
-
-	limit := w.brain.Status(w.now).GuardLimit
-	w.brain = New(w.cfg, w.saved, w.now, 2)
-	w.setGates(w.gates...)
-	w.within("a successor's limit", w.brain.Status(w.now).GuardLimit/limit, 0.6, 1.6)
-
-	harm = 0
-	w.run(90 * second)
-	w.within("attempts once it has passed", w.run(5 * second)["attempts"]/free, 0.85, 1.3)
-}
-
 // The governor may rest a plan altogether, so what is left of it is measured past the end of a rest.
-func TestWithTheGovernorHarmAtFrontEndsIsCutAndWorkComesBack(t *testing.T) {
+func TestHarmAtFrontEndsIsCutAndWorkComesBack(t *testing.T) {
 	slowtest.Sweep(t)
 	t.Parallel()
 	harm := 0.0
@@ -76,7 +50,7 @@ func TestWithTheGovernorHarmAtFrontEndsIsCutAndWorkComesBack(t *testing.T) {
 	w.within("attempts once it has passed", w.run(5 * second)["attempts"]/free, 0.85, 1.3)
 }
 
-func TestQuietPeriodsAreCheapAndCalmWhenLoadMoves(t *testing.T) {
+func TestTheTrialIsCheapAndCalmWhenLoadMoves(t *testing.T) {
 	slowtest.Sweep(t)
 	t.Parallel()
 	for name, slow := range map[string]func(seconds float64) float64{
@@ -88,14 +62,18 @@ func TestQuietPeriodsAreCheapAndCalmWhenLoadMoves(t *testing.T) {
 			t.Parallel()
 			w := guarded(t, func(w *world, _ float64) float64 { return slow(time.Duration(w.now).Seconds()) })
 			w.run(10 * second)
-			var quiet float64
+			var off float64
+			w.decided = func(d choose.Decision) {
+				if d.Reason == choose.Throttled {
+					off++
+				}
+			}
 			for range 24 {
-				quiet += w.run(5 * second)["quiet"] / w.rate / 24
-				if limit := w.brain.Status(w.now).GuardLimit; limit < 1 {
+				if w.run(5 * second); len(w.brain.trial.Convicted()) > 0 {
 					t.Fatalf("a false alarm at %v", time.Duration(w.now))
 				}
 			}
-			w.within("the share of requests in quiet periods", quiet, 0.001, 0.02)
+			w.within("the share of requests that tests kept from a plan", off/w.rate/120, 0.001, 0.02)
 		})
 	}
 }
@@ -133,16 +111,6 @@ func TestAFleetThatSlowsByItselfIsNeverCut(t *testing.T) {
 	knownbug.Shows(t, attempts < 660 || cut > 0, fmt.Sprintf("probes take %.0f s of 100, and leave %.0f attempts a second", cut, attempts))
 }
 
-func TestAFleetTooQuietToJudgeHasNoQuietPeriodsAndIsNotLeftCut(t *testing.T) {
-	t.Parallel()
-	w := guarded(t, func(*world, float64) float64 { return 1 })
-	w.rate = 100
-	w.brain.pools[0].cut(w.now, pb.HarmTest_HARM_TEST_FRONT_ENDS, harmful, 0.5)
-	if quiet := w.run(70 * second)["quiet"]; quiet > 0 || w.brain.Status(w.now).GuardLimit != 1 {
-		t.Errorf("%v requests a second were quiet, and the limit is %v", quiet, w.brain.Status(w.now).GuardLimit)
-	}
-}
-
 func (w *world) twoSpeeds(rate, slowShare float64) {
 	w.rate = rate
 	w.usual = func() time.Duration {
@@ -150,38 +118,6 @@ func (w *world) twoSpeeds(rate, slowShare float64) {
 			return 45 * ms
 		}
 		return 5 * ms
-	}
-}
-
-// A cache that mostly hits gives such a baseline. A period's few requests put a quantile
-// near the step on either side of it, by chance.
-func TestQuietPeriodsJudgeABaselineWithTwoSpeeds(t *testing.T) {
-	slowtest.Sweep(t)
-	t.Parallel()
-	for _, slowShare := range []float64{0.0625, 0.11, 0.14, 0.5} {
-		for _, rate := range []float64{300, 800} {
-			t.Run(fmt.Sprint(slowShare, rate), func(t *testing.T) {
-				t.Parallel()
-				harm := 0.0
-				w := guarded(t, func(_ *world, busy float64) float64 { return 1 + harm*busy })
-				w.twoSpeeds(rate, slowShare)
-				w.ungoverned = true
-				for range 24 {
-					w.brain.frontEnds.owed = roundPeriods
-					if w.run(5 * second); w.brain.Status(w.now).GuardLimit < 1 {
-						t.Fatalf("a false alarm at %v", time.Duration(w.now))
-					}
-				}
-				harm = 1
-				w.run(30 * second)
-				// This is expected to fail: so wide a baseline needs more requests to show even gross harm.
-				// See journal/bugs/bug-k11-unsafe-start.md. Once it is cut, drop the exception.
-				if limit := w.brain.Status(w.now).GuardLimit; slowShare == 0.5 && rate == 300 {
-					knownbug.Shows(t, limit > 0.6, "quiet periods alone do not see it")
-				}
-				w.within("the limit under harm", w.brain.Status(w.now).GuardLimit, 0, 0.6)
-			})
-		}
 	}
 }
 
@@ -198,74 +134,8 @@ func stallingEvery(t *testing.T, every time.Duration, harm *float64) *world {
 	})
 }
 
-// Shared machines stall now and then, whatever they run. A stall is likelier to fall beside a period than in it.
-func TestStallsThatAreNotExtraWorksDoingBringNoCut(t *testing.T) {
-	slowtest.Sweep(t)
-	t.Parallel()
-	for _, every := range []time.Duration{700 * ms, 1300 * ms} {
-		t.Run(every.String(), func(t *testing.T) {
-			t.Parallel()
-			harm := 0.0
-			w := stallingEvery(t, every, &harm)
-			w.ungoverned = true
-			for range 24 {
-				w.brain.frontEnds.owed = roundPeriods
-				if w.run(5 * second); w.brain.Status(w.now).GuardLimit < 1 {
-					t.Fatalf("a false alarm at %v", time.Duration(w.now))
-				}
-			}
-			harm = 1
-			w.run(40 * second)
-			w.within("the limit under harm", w.brain.Status(w.now).GuardLimit, 0, 0.6)
-		})
-	}
-}
-
-// This test is expected to fail: journal/bugs/bug-guards-lost-with-the-governor.md. It asks what the limiter's
-// tests above ask, with the governor on. Which of the two cuts first is a matter of chance, so it tries several.
-func TestTheLimitersTestsPassWithTheGovernorOn(t *testing.T) {
-	slowtest.Sweep(t)
-	t.Parallel()
-	// some reports whether harm ever leaves a world as its test would refuse.
-	some := func(build func(harm *float64) *world, refused func(w *world, free float64) bool) bool {
-		for start := range 12 {
-			var harm float64
-			w := build(&harm)
-			w.run(time.Duration(15+start) * second)
-			free := w.run(5 * second)["attempts"]
-			if harm = 1; refused(w, free) {
-				return true
-			}
-		}
-		return false
-	}
-	slowed := func(t *testing.T, harm *float64) *world {
-		return guarded(t, func(_ *world, busy float64) float64 { return 1 + *harm*busy })
-	}
-	unlimited := func(w *world, _ float64) bool {
-		w.run(40 * second)
-		return w.brain.Status(w.now).GuardLimit > 0.6
-	}
-	t.Run("harm", func(t *testing.T) {
-		knownbug.Shows(t, some(func(harm *float64) *world { return slowed(t, harm) }, func(w *world, free float64) bool {
-			w.run(20 * second)
-			return w.run(5 * second)["attempts"] < 0.02*free
-		}), "the plans keep under 2% of their attempts")
-	})
-	t.Run("two speeds", func(t *testing.T) {
-		knownbug.Shows(t, some(func(harm *float64) *world {
-			w := slowed(t, harm)
-			w.twoSpeeds(800, 0.14)
-			return w
-		}, unlimited), "the limiter has seen no harm")
-	})
-	t.Run("stalls", func(t *testing.T) {
-		knownbug.Shows(t, some(func(harm *float64) *world { return stallingEvery(t, 700*ms, harm) }, unlimited), "the limiter has seen no harm")
-	})
-}
-
-// With the governor, either may be the one that cuts.
-func TestTheGovernorAndTheLimiterTogetherCutOnlyForHarm(t *testing.T) {
+// Shared machines stall now and then, whatever they run, and a cache that mostly hits gives a baseline two speeds.
+func TestANoisyBaselineIsCutOnlyForHarm(t *testing.T) {
 	slowtest.Sweep(t)
 	t.Parallel()
 	test := func(name string, within time.Duration, build func(t *testing.T, harm *float64) *world) {
@@ -274,8 +144,7 @@ func TestTheGovernorAndTheLimiterTogetherCutOnlyForHarm(t *testing.T) {
 			var harm, free float64
 			w := build(t, &harm)
 			for range 24 {
-				w.brain.frontEnds.owed = roundPeriods
-				if free = w.run(5 * second)["attempts"]; w.isCut() || w.brain.Status(w.now).GuardLimit < 1 {
+				if free = w.run(5 * second)["attempts"]; w.isCut() {
 					t.Fatalf("a false alarm at %v", time.Duration(w.now))
 				}
 			}

@@ -11,6 +11,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/base/spelling"
 	"github.com/lanternfeed/ebb/internal/client/choose"
 	"github.com/lanternfeed/ebb/internal/control/governor"
+	"github.com/lanternfeed/ebb/internal/control/trial"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -22,16 +23,14 @@ func (b *Brain) govern(elapsed time.Duration, r *pb.ClientReport) {
 	for _, p := range b.plans {
 		p.noteOlderClients(elapsed, r)
 		p.hearCellCuts(elapsed, r)
+		b.noteIdle(p, r)
 	}
 	b.fillForOlderClients(r)
 	covered := time.Duration(ratio(r.GetClientSeconds(), b.traffic.clients) * float64(time.Second))
-	s := governor.Step{Elapsed: elapsed, Covered: covered, Endpoints: r.GetEndpoints(), ClientSeconds: r.GetClientSeconds(), Busy: b.fullestQueue()}
+	s := governor.Step{Elapsed: elapsed, Covered: covered, Endpoints: r.GetEndpoints(), Tried: trial.Covers(r)}
 	b.urgent = b.scope.Advance(s) || b.urgent
 	b.out.Step = new(b.scope.Shared(s))
 	b.cellCuts = keepLast(append(b.cellCuts, r.GetCuts()), int(reportCovers/step))
-	if r.GetRequests() > 0 {
-		b.grow(min(covered, reportCovers))
-	}
 }
 
 // HoldForOthers replaces the cuts for harm to other services. If it is urgent, a change reaches clients at once.
@@ -45,7 +44,7 @@ func (b *Brain) HoldForOthers(held governor.Held, urgent bool) {
 // fleetCuts returns the leader's cuts. Of two on one plan and endpoint, the deeper holds.
 func (b *Brain) fleetCuts() []*pb.CutStatus {
 	var all []*pb.CutStatus
-	if oldguards.On("fleet") {
+	if !oldguards.On("nofleet") {
 		all = b.scope.Cuts()
 	}
 	for _, c := range b.forOthers.Cuts {
@@ -67,13 +66,10 @@ func beginsRest(cuts, before []*pb.CutStatus) bool {
 	})
 }
 
-// unguarded is true in the lab's variant that withholds the leases' clock, to show what harm goes unseen without quiet periods or a governor.
-func (b *Brain) unguarded() bool { return b.frontEnds.unixMs == 0 }
-
 // cutTo is the attempts a second that the leader's cuts leave a plan. Clients of version 0.3 obey
 // only its toll, so while it has any, a cut on one endpoint must hold on all.
 func (b *Brain) cutTo(p *plan) float64 {
-	if !oldguards.On("fleet") {
+	if oldguards.On("nofleet") {
 		return math.Inf(1)
 	}
 	if p.olderFor > 0 {
@@ -81,6 +77,9 @@ func (b *Brain) cutTo(p *plan) float64 {
 	}
 	return b.scope.Limit(p.Name)
 }
+
+// mostAttempts is what a plan's toll must keep it to, so that its most valuable requests go first.
+func (b *Brain) mostAttempts(p *plan) float64 { return max(b.cutTo(p), leastTolled) }
 
 // noteOlderClients looks for attempts that no endpoint accounts for.
 func (p *plan) noteOlderClients(elapsed time.Duration, r *pb.ClientReport) {
@@ -120,23 +119,22 @@ func (b *Brain) cuts() []*pb.CutStatus {
 	slices.Reverse(local)
 	slices.SortStableFunc(local, byScope)
 	own := append(b.fleetCuts(), b.trial.Convicted()...)
-	for _, p := range b.plans {
-		if p.allowance.Harms() {
-			own = append(own, b.scope.Slowdowns(p.Name)...)
-		}
-	}
 	return append(own, slices.CompactFunc(local, func(x, y *pb.CutStatus) bool { return byScope(x, y) == 0 })...)
 }
 
 // cutCauses adds the requests that clients kept from a plan for its cuts to those that its toll did, and says why.
-func (b *Brain) cutCauses(plan string, recent *recentEndings, shares map[cause]float64) {
-	text := "The governor held %s back a moment ago, to test whether it harmed baseline."
-	if cuts := slices.DeleteFunc(b.cuts(), func(c *pb.CutStatus) bool { return c.Plan != plan }); len(cuts) > 0 {
-		if text = "The governor holds %s back " + governor.Describe(cuts[0]); len(cuts) > 1 {
-			text += fmt.Sprintf(" `ebb status` lists all %d of its cuts.", len(cuts))
+func (b *Brain) cutCauses(p *plan, recent *recentEndings, shares map[cause]float64) {
+	why := cause{"guard", p.Name, "The governor held %s back a moment ago, to test whether it harmed baseline."}
+	if cuts := slices.DeleteFunc(b.cuts(), func(c *pb.CutStatus) bool { return c.Plan != p.Name }); len(cuts) > 0 {
+		if why.text = "The governor holds %s back " + governor.Describe(cuts[0]); len(cuts) > 1 {
+			why.text += fmt.Sprintf(" `ebb status` lists all %d of its cuts.", len(cuts))
 		}
+	} else if b.isNew(p) {
+		why = cause{"ramping", p.Name, growingText}
 	}
-	tolled := cause{kind: "guard", name: plan}
-	shares[cause{"guard", plan, text}] = shares[tolled] + recent.share(plan, choose.Throttled)
-	delete(shares, tolled)
+	shares[why] = shares[tollCause(p.Name)] + recent.share(p.Name, choose.Throttled)
+	delete(shares, tollCause(p.Name))
 }
+
+// tollCause stands for the requests that a cut's toll keeps out, until cutCauses says why.
+func tollCause(plan string) cause { return cause{kind: "guard", name: plan} }

@@ -48,7 +48,7 @@ func (b *Brain) save(now mono.Time) *pb.PolicyState {
 	s := &pb.PolicyState{
 		Format: stateFormat, Terms: b.out.Terms, ConfigDigest: b.cfg.Digest, Limit: b.limit,
 		Clients: b.traffic.clients, NextTickS: b.tickAt.Sub(now).Seconds(),
-		Crowded: b.traffic.crowded, RoundOwed: b.frontEnds.unfinished(), Levels: b.trial.Save(),
+		Crowded: b.traffic.crowded,
 	}
 	for _, name := range slices.Sorted(maps.Keys(b.endpoints)) {
 		if saved := b.endpoints[name].Save(now, name); saved != nil {
@@ -64,28 +64,11 @@ func (b *Brain) restore(now mono.Time, s *pb.PolicyState) {
 	}
 	b.handover = &handover{saved: s, began: now}
 	b.tickAt = now.Add(min(max(time.Duration(s.NextTickS*float64(time.Second)), minHandover), tick))
-	if b.traffic.crowded = s.Crowded; s.RoundOwed {
-		b.frontEnds.owed = roundPeriods
-	}
-	b.restrain(now, BelongingsIn(s))
-	b.trial.Restore(s.Levels)
-	if len(s.Governor.GetSignals()) > 0 {
-		b.traffic.heard = forgetAfter // Baseline has been measured already.
-	}
+	b.traffic.crowded = s.Crowded
+	b.restrain(BelongingsIn(s))
 	if s.Clients > 0 {
 		// Enough to outvote the steps in which relays are still reconnecting.
 		b.traffic.requests.Expect(s.Clients, maxHandover)
-	}
-	for _, p := range b.pools {
-		if saved := named(s.Pools, p.Name); saved != nil {
-			p.share, p.cutBy = min(max(saved.Share, frontEndsLeastShare), 1), saved.CutBy
-		}
-		// A state may also hold limits for the whole fleet, where zero is none.
-		for by, limit := range [...]float64{pb.HarmTest_HARM_TEST_FRONT_ENDS: s.GuardLimit, pb.HarmTest_HARM_TEST_STOLEN_TIME: s.StolenLimit} {
-			if limit > 0 && limit < p.share {
-				p.share, p.cutBy = max(limit, minShare), pb.HarmTest(by)
-			}
-		}
 	}
 	for _, saved := range s.Tails {
 		if b.endpoints[saved.Endpoint] == nil { // Of several, the least comes first.
@@ -146,6 +129,7 @@ func (b *Brain) inherited(now mono.Time) *pb.Terms {
 	terms := proto.CloneOf(h.saved.Terms)
 	terms.Endpoints, terms.CellCuts = nil, b.keptCellCuts() // A new cut is saved at once, beside older terms.
 	b.values.withdrawn.bind(terms)                          // So is an imported withdrawal.
+	terms.Trial = b.schedule() // This leader reads the slices by its own coin.
 	for _, e := range b.cutoffs() {
 		if was := named(h.saved.Terms.Endpoints, e.Name); was != nil && was.CutoffUs < e.CutoffUs {
 			e = was

@@ -8,12 +8,11 @@ import (
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
-// The first release saved a limit for each test, and several p99s with nothing else of their windows.
+// The first release saved several p99s with nothing else of their windows.
 func TestASuccessorOpensTheFirstReleasesState(t *testing.T) {
 	t.Parallel()
 	w := settled(t, twoLevers)
 	saved := proto.CloneOf(w.saved)
-	saved.GuardLimit, saved.StolenLimit = 0.3, 1
 	saved.Tails = []*pb.SavedTail{{Endpoint: "home", P99Us: 40_000, AgeMs: 9000}, {Endpoint: "home", P99Us: 58_000}}
 	w.brain = New(w.cfg, saved, w.now, 2)
 	w.brain.InForce(w.now, saved.Terms.Serial)
@@ -21,17 +20,16 @@ func TestASuccessorOpensTheFirstReleasesState(t *testing.T) {
 	for range 5 {
 		w.run(second)
 		w.within("the cutoff", millis(w.cutoff()), 35, 42)
-		w.within("the replicas' share", w.out.Pools["spot"].Share, 0.3, 0.3)
 	}
-	w.blames("big", "guard", "", 0.2)
 }
 
-func TestAPlanThatTheLastReleaseHeldBackGrowsAgainFromThere(t *testing.T) {
+// Version 0.5 may have been holding it back, by a guard that is gone.
+func TestAPlanThatTheLastReleaseSavedStartsAsANewOne(t *testing.T) {
 	t.Parallel()
 	w := growing(t)
 	w.run(18 * second)
-	w.saved.Plans[0].Bound = 150
+	w.saved.Plans[0].Level, w.saved.Terms.Trial = nil, nil
 	w.succeed()
-	w.run(3 * second)
+	w.run(second)
 	w.within("attempts, of 600", w.run(second)["attempts"], 0, 300)
 }

@@ -29,7 +29,9 @@ type keptCut struct {
 type keptCuts []keptCut
 
 func (all keptCuts) index(c *pb.CutStatus) int {
-	return slices.IndexFunc(all, func(k keptCut) bool { return k.Cell == c.Cell && k.Endpoint == c.Endpoint })
+	return slices.IndexFunc(all, func(k keptCut) bool {
+		return k.Cell == c.Cell && k.Endpoint == c.Endpoint && (k.Level == nil) == (c.Level == nil)
+	})
 }
 
 // with adds saved cuts. Of two, it keeps the deeper.
@@ -37,7 +39,7 @@ func (all keptCuts) with(saved []*pb.CutStatus) keptCuts {
 	for _, c := range saved {
 		if i := all.index(c); i < 0 {
 			all = append(all, keptCut{CutStatus: c})
-		} else if c.Lasting.GetLimit() < all[i].Lasting.GetLimit() {
+		} else if c.Lasting.GetLimit() < all[i].Lasting.GetLimit() || isDeeper(c.Level, all[i].Level) {
 			all[i] = keptCut{CutStatus: c}
 		}
 	}
@@ -59,7 +61,7 @@ func (p *plan) hearCellCuts(elapsed time.Duration, r *pb.ClientReport) {
 		}
 	}
 	for _, c := range r.GetCuts() {
-		if c.Plan != p.Name || c.Version != "@"+p.Version || c.Lasting == nil {
+		if c.Plan != p.Name || c.Version != "@"+p.Version || c.Lasting == nil && c.Level == nil {
 			continue
 		}
 		if i := p.inCells.index(c); i >= 0 {

@@ -1,13 +1,11 @@
 package policy
 
 import (
-	"math"
 	"reflect"
 	"slices"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/client/choose"
-	"github.com/lanternfeed/ebb/internal/control/governor"
 	"github.com/lanternfeed/ebb/internal/ops/config"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -26,16 +24,14 @@ type plan struct {
 	onCores stageWork
 
 	*account
-	// attempts is how many a second the latest prices give it.
-	attempts float64
-	// offered is the requests a second that could have it, and part its share of their growth.
-	offered, part float64
-	crest         crest // of offered
+	// inVain counts its attempts since one last ran.
+	inVain float64
+	// offered is the requests a second that could have it.
+	offered float64
+	crest   crest // of offered
 	// olderFor is how much longer some of its clients count as being of version 0.3.
 	olderFor time.Duration
-	// Clients have lately tried it so many times a second, and so many of those ran.
-	trying, running float64
-	recent          recentSpending
+	recent   recentSpending
 }
 
 type attempts struct{ finished, late, refused float64 }
@@ -56,7 +52,7 @@ func (p *plan) adopt(c config.Plan) bool {
 		p.costs, p.forwarding, p.use = newPlan(c).costs, forwarding{}, use{}
 	}
 	if !slices.EqualFunc(c.Stages, p.Stages, func(a, b config.Stage) bool { return a.Pool == b.Pool && a.Or == b.Or }) {
-		p.allowance, p.tested = governor.Allowance{}, 0
+		p.startAgain()
 	}
 	if c.Mode > p.Mode {
 		p.users.Jump(0)
@@ -80,15 +76,6 @@ func (p *plan) attempted(r *pb.ClientReport) (all, ran float64) {
 		}
 	}
 	return all, ran
-}
-
-// learnRuns weighs a report by the time that it covers, since reports come in lumps.
-func (p *plan) learnRuns(r *pb.ClientReport, clients float64) {
-	if seconds := ratio(r.GetClientSeconds(), clients); seconds > 0 {
-		all, ran := p.attempted(r)
-		weight := 1 - math.Exp(-seconds/runMemory.Seconds())
-		p.trying, p.running = p.trying+(all/seconds-p.trying)*weight, p.running+(ran/seconds-p.running)*weight
-	}
 }
 
 // stageOf returns the place of the stage that some work is of, or -1.

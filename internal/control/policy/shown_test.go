@@ -30,55 +30,14 @@ func TestAShadowPlansForecastIsNotHeldToTheFirstAllowance(t *testing.T) {
 	w.blames("big", "mode", "big", 0.9)
 }
 
-func TestAPlanGetsARoundOfQuietPeriodsWhenItReallyRuns(t *testing.T) {
-	t.Parallel()
-	w := growing(t)
-	w.rate = 300
-	few := strings.Replace(oneLever, "mode:", "users: 5%, mode:", 1)
-	rounds := func(when string, d time.Duration, least, most float64) {
-		t.Helper()
-		w.within("rounds "+when, w.run(d)["quiet"]*d.Seconds()/(0.05*w.rate*roundPeriods*0.24), least, most)
-	}
-	w.set(strings.Replace(few, "live", "shadow", 1))
-	rounds("in shadow", 8*second, 0, 0)
-	w.set(few)
-	rounds("once it is live", 16*second, 0.5, 2.5)
-	w.succeed()
-	rounds("under a new leader", 8*second, 0, 0)
-	w.set(strings.Replace(few, "mode:", "version: next, mode:", 1))
-	for !w.saved.RoundOwed && w.now.Sub(0) < time.Minute {
-		w.run(worldStep)
-	}
-	w.succeed()
-	rounds("for a new version, though the leader changes", 12*second, 0.5, 3.5)
-}
-
-func TestAPlanThatHasNeverRunEarnsNoAllowance(t *testing.T) {
+func TestAPlanThatHasNeverRunDoesNotGrow(t *testing.T) {
 	t.Parallel()
 	for _, reason := range []choose.Reason{choose.NoDispatcher, choose.Failed} {
 		w := growing(t)
 		w.ending = func(*choose.Input, choose.Decision) choose.Reason { return reason }
 		w.run(12 * second)
-		w.within("the allowance after "+reason.String(), w.brain.mostAttempts(w.brain.plans[0]), 0, 100)
+		w.within("attempts after "+reason.String(), w.run(4 * second)["attempts"], 0, 100)
 	}
-}
-
-func TestAnAllowanceThatWasEarnedInVainIsLostWhenItRuns(t *testing.T) {
-	slowtest.Sweep(t)
-	t.Parallel()
-	w := growing(t)
-	w.ending = func(*choose.Input, choose.Decision) choose.Reason {
-		if w.now.Sub(0) < 18*second && w.random.IntN(12) > 0 {
-			return choose.NoDispatcher
-		}
-		return choose.Enhanced
-	}
-	w.run(16 * second)
-	w.within("attempts in vain", w.run(2 * second)["attempts"], 450, 600)
-	w.run(2 * second)
-	w.within("attempts once they run", w.run(second)["attempts"], 100, 400)
-	w.run(8 * second)
-	w.within("attempts once they have grown", w.run(second)["attempts"], 450, 600)
 }
 
 // locking is a world whose plan, for a share of 1,000 requests a second, locks a store that baseline reads for 15 ms.
@@ -109,5 +68,5 @@ func TestHarmToOnlyTheSlowestFewPercentIsCut(t *testing.T) {
 	t.Parallel()
 	w := locking(t, "0.5%")
 	w.run(25 * second)
-	knownbug.Shows(t, w.brain.Status(w.now).GuardLimit == 1, "baseline's p99 is a third up, and nothing is cut")
+	knownbug.Shows(t, !w.isCut(), "baseline's p99 is a third up, and nothing is cut")
 }

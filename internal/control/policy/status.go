@@ -11,14 +11,11 @@ import (
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
-// minQuietCalls is how many quiet calls a pool's p99s are shown from.
-const minQuietCalls = 300
-
 // Status describes the policy and the last few seconds. It changes nothing.
 func (b *Brain) Status(now mono.Time) *pb.PolicyStatus {
 	recent := b.traffic.recent()
 	s := &pb.PolicyStatus{
-		Stopped: b.stopped, Limit: b.limit, GuardLimit: b.leastShareCutBy(pb.HarmTest_HARM_TEST_FRONT_ENDS), Slowdown: b.frontEnds.slowdown(),
+		Stopped: b.stopped, Limit: b.limit,
 		Stolen: b.stolen(), Cuts: b.cuts(), ZonePools: b.zonePools(), Advice: b.advice(),
 		NextTickS: max(b.tickAt.Sub(now).Seconds(), 0), Reasons: map[string]float64{}, Notes: b.notes(),
 	}
@@ -44,7 +41,7 @@ func (b *Brain) Status(now mono.Time) *pb.PolicyStatus {
 		if p.Store {
 			s.Stores = append(s.Stores, b.storeStatus(p))
 		} else {
-			s.Resources = append(s.Resources, b.poolStatus(now, p)...)
+			s.Resources = append(s.Resources, b.poolStatus(p)...)
 		}
 	}
 	for _, c := range b.caps {
@@ -71,23 +68,19 @@ func (b *Brain) stolen() float64 {
 	return ratio(lost, total)
 }
 
-func (b *Brain) poolStatus(now mono.Time, p *pool) []*pb.ResourceStatus {
+func (b *Brain) poolStatus(p *pool) []*pb.ResourceStatus {
 	describe := func(r *resource) *pb.ResourceStatus {
 		s := &pb.ResourceStatus{
 			Pool: p.Name, Opportunistic: p.Opportunistic, Gates: uint32(r.gates), Cores: r.cores,
 			UseUnknown: !r.useKnown(), SpareCores: r.cores * p.spare(r),
-			Share: min(p.share, b.allowed()), Harmed: now < p.gateTest.doubtEnds, Closed: true,
+			Share: b.allowed(), Closed: true,
 		}
 		if r.useKnown() {
 			s.BaselineUse, s.ExtraUse = ratio(r.baseline, r.total), ratio(r.extra, r.total)
 		}
 		return s
 	}
-	whole, latency := describe(&p.resource), pooled(p.gateTest.batches)
-	// The p99 of a few calls is only their slowest, and would make any pool look harmed.
-	if latency.quiet.Count() >= minQuietCalls || whole.Harmed {
-		whole.ActiveP99Ms, whole.QuietP99Ms = millis(latency.active.Quantile(0.99)), millis(latency.quiet.Quantile(0.99))
-	}
+	whole := describe(&p.resource)
 	terms := named(b.out.Terms.GetPools(), p.Name)
 	whole.Price, whole.Closed = terms.GetPrice(), terms == nil || terms.Closed || p.cores == 0
 	if p.Local {

@@ -78,7 +78,7 @@ func (s *storeState) learn(elapsed time.Duration, r *pb.StoreReport) {
 func (b *Brain) slowRead(p *pool) time.Duration { return p.slowReadFor(b.storeNeed(p.Name).PerTrip) }
 
 func (p *pool) slowReadFor(span time.Duration) time.Duration {
-	slow := p.store.distance.SlowRead(span, p.share)
+	slow := p.store.distance.SlowRead(span, 1)
 	return max(min(slow, cmp.Or(p.MaxDelay, slow)), time.Microsecond)
 }
 
@@ -93,20 +93,4 @@ func (b *Brain) storeStatus(p *pool) *pb.StoreStatus {
 		status.Refused = s.refused / (s.refused + s.admitted)
 	}
 	return status
-}
-
-// fullestQueue is the use of the busiest resource that plans grow beside. A window keeps its store nearly
-// full and bounds the delay itself, so the little that this adds to baseline is no sign of hidden harm.
-// A rise in load makes latency noisier at once, so it counts before the average has followed.
-func (b *Brain) fullestQueue() float64 {
-	busy := b.busiest()
-	for _, p := range b.pools {
-		if p.store.admitted >= 1 {
-			return 1
-		}
-		if !p.Opportunistic {
-			busy = max(busy, ratio(p.latest.baseline, p.latest.total))
-		}
-	}
-	return busy
 }

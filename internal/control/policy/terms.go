@@ -25,28 +25,20 @@ func (b *Brain) price(now mono.Time) *pb.Terms {
 	b.writeWorths(t)
 	limits.Fair, limits.LiveFirst = !b.valued(), true
 	b.market = market.New(t, b.traffic.sample, b.market)
-	b.shareGrowth(t)
-	for _, p := range b.plans {
+	for i, p := range b.plans {
+		offered := b.market.Offered(i)
+		p.offered = min(ratio(offered, t.Plans[i].Users), 1) * b.traffic.rate()
 		p.crest.note(now, p.offered)
-	}
-	for _, p := range b.plans {
 		limits.Attempts = append(limits.Attempts, b.mostAttempts(p))
 	}
 	b.clear(now, pools, limits)
 	b.trimShards(t)
-	attempts := b.market.Attempts()
-	for i, p := range b.plans {
-		p.attempts = attempts[i]
-	}
 	return t
 }
 
 // draft returns terms with everything but prices.
 func (b *Brain) draft(now mono.Time) *pb.Terms {
-	t := &pb.Terms{Stopped: b.stopped, UserHoldout: b.cfg.Measure.UserHoldout, QuietPeriods: b.frontEnds.periods(), Cuts: b.fleetCuts(), CellCuts: b.keptCellCuts()}
-	if !b.unguarded() {
-		t.Trial = b.trial.Terms()
-	}
+	t := &pb.Terms{Stopped: b.stopped, UserHoldout: b.cfg.Measure.UserHoldout, Cuts: b.fleetCuts(), CellCuts: b.keptCellCuts(), Trial: b.schedule()}
 	rate := max(b.traffic.rate(), 1e-9)
 	t.SampleRate = min(b.portion.Tokens*b.cfg.Measure.MaxTokensPerSecond/rate, 1)
 	t.SurveyRate = min(b.portion.Sample*surveysPerSecond/rate, 1)

@@ -28,8 +28,8 @@ type traffic struct {
 
 	requests census.Rate
 	clients  float64
-	// heard is the time since the first request, and sinceRequest since the last.
-	heard, sinceRequest time.Duration
+	// sinceRequest is the time since the last request.
+	sinceRequest time.Duration
 	// sinceOn is the time since the last request of a client that was not switched off.
 	sinceOn time.Duration
 
@@ -107,9 +107,6 @@ func (t *traffic) learn(now mono.Time, elapsed time.Duration, r *pb.ClientReport
 	}
 	if t.sinceOn += elapsed; r.GetRequests() > switchedOff(r) {
 		t.sinceOn = 0
-	}
-	if t.heard > 0 || r.GetRequests() > 0 {
-		t.heard += elapsed
 	}
 	t.requests.Learn(elapsed, r)
 	t.clients = t.requests.Clients()

@@ -44,33 +44,24 @@ const (
 	maxUnsavedTerms = 16
 )
 
-// Budgets. Prices aim attempted cost at overbooking x share x spare capacity.
+// Budgets. Prices aim attempted cost at overbooking x spare capacity.
 const (
 	// The dispatcher refuses what it has no room for, which burns nothing. So asking for more
 	// than there is keeps replicas busy between arrivals, and lets a shard choose. Limits and
 	// caps are never overbooked.
 	overbookOpportunistic, overbookReserved, overbookSharded = 1.15, 1.0, 1.2
 
-	firstShareOpportunistic = 1.0
-	firstShareReserved      = 0.8
-	// Harm multiplies what a pool uses by shareCut. While no test finds harm or is in doubt, its share
-	// is multiplied by shareRaise every raiseEvery: the time that a raise takes to arrive and be tested.
-	// minShare leaves enough extra work to tell when the harm has passed.
-	shareCut, shareRaise = 0.5, 1.5
-	raiseEvery           = 7 * time.Second
-	minShare             = 0.03
-	// A plan can harm the front ends with far less of a large pool than that.
-	frontEndsLeastShare = 0.001
-
 	// capUse leaves room under a cap for uneven slices and bursts.
 	capUse = 0.97
 )
 
-// The safe start and cuts. Package governor has the rest.
+// Cuts. Packages harm and governor have the rest.
 const (
-	// No plan gets under 1/mostDearer of the cheapest one's attempts, and no toll aims under leastTolled
-	// attempts a second, so that prices can resolve them. Exploration gets exploreAllowance of a plan's attempts at most.
-	mostDearer, leastTolled, exploreAllowance = 5, 1, 0.1
+	// No toll aims under leastTolled attempts a second, so that prices can resolve them.
+	// Exploration gets exploreAllowance of a limited plan's attempts at most.
+	leastTolled, exploreAllowance = 1, 0.1
+	// A plan is idle once idleAttempts in a row have done no work.
+	idleAttempts = 10
 	// reportCovers is the longest that a client goes between reports.
 	reportCovers = 3 * step
 )
@@ -89,7 +80,6 @@ const (
 	minSample = 100
 
 	rateMemory   = 2 * time.Second
-	runMemory    = time.Second
 	spareMemory  = 1500 * time.Millisecond
 	statusMemory = 3 * time.Second
 	// clientWindow is how long clients or gates may be silent before they count as absent.
@@ -146,76 +136,6 @@ const (
 
 // shardTailMemory is for finding shards whose own p99 is under the cutoff. Package tail has the cutoff's other constants.
 const shardTailMemory = 10 * time.Second
-
-// The test for harm at a pool's gates.
-const (
-	// Harm is a tail that is longer with extra work than without by more than
-	// harmRatio and harmFloor together, at harmSigmas.
-	harmRatio  = 1.05
-	harmFloor  = 200 * time.Microsecond
-	harmSigmas = 3.5
-	// Slow calls come in bursts, since they share a queue. harmClumping is the least
-	// that this is taken to multiply a count's variance by.
-	harmClumping = 4
-	// The test looks at the last harmShort and harmLong batches of harmBatch each.
-	harmBatch = time.Second
-	harmShort = 5
-	harmLong  = 30
-)
-
-// The test for harm at the front ends. Excesses are logarithms of ratios.
-const (
-	// A period lasts periodP99s times the longest p99, within periodShortest and periodLongest.
-	periodP99s     = 4
-	periodShortest = 200 * time.Millisecond
-	periodLongest  = 2 * time.Second
-	// An endpoint counts in a period from periodLeastSamples. A fleet that could not
-	// expect as many has no periods.
-	periodLeastSamples = 25
-	// periodNotice is how long terms take to reach every client, and periodReports
-	// how long their reports take to come back.
-	periodNotice  = 2 * time.Second
-	periodReports = 1500 * time.Millisecond
-	// A period with lullShare fewer requests than the time beside it shows nothing.
-	lullShare = 0.05
-	// One period counts for at most excessMost, so that gross harm is not read as noise.
-	excessMost = 0.6
-	// However many requests a period has, load that wanders leaves it this uncertain.
-	leastError = 0.04
-
-	// With no sign of harm, periods take routineDuty of the time. A median that has risen
-	// by signRatio since the last one asks for another, up to signDuty in all. If extra work
-	// has just grown too, by growthRatio over its mean of signMemory, it gets a whole round.
-	// So does a plan that runs retestRatio times as often as it has been tested at.
-	retestRatio = 2
-	growthRatio = 1.2
-	signMemory  = 10 * time.Second
-	routineDuty = 0.002
-	signDuty    = 0.004
-	signBurst   = 2
-	signRatio   = 1.1
-
-	// Harm is an excess over harmExcess, at cutSigmas, in the latest roundPeriods findings
-	// or more, or over grossExcess in just two. At doubtSigmas it only asks for more periods.
-	grossExcess  = 0.2
-	harmExcess   = 0.07
-	cutSigmas    = 2.5
-	doubtSigmas  = 1.5
-	roundPeriods = 4
-	keptFindings = 32
-	// New work gets up to newWorkPeriods, while their plain mean is over harmExcess.
-	newWorkPeriods = 16
-	// After a cut, a round of findings under calmExcess allows a raise. If harm is
-	// proportional to use, it is then still under harmExcess.
-	calmExcess = 0.04
-)
-
-// periodBands are the parts of baseline's distribution that are compared: its body and
-// its tail. Their noise is large because a few more arrivals slow every request that shares their queues.
-var periodBands = [...]band{
-	{[]float64{0.3, 0.4, 0.5, 0.6, 0.7}, 12},
-	{[]float64{0.85, 0.9, 0.95}, 18},
-}
 
 // Measuring value.
 const (

@@ -13,7 +13,6 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/client/choose"
-	"github.com/lanternfeed/ebb/internal/control/governor"
 	"github.com/lanternfeed/ebb/internal/control/meter"
 	"github.com/lanternfeed/ebb/internal/ops/config"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -61,8 +60,7 @@ type world struct {
 	cutOff       bool
 	oldSDK       bool                          // clients know of no toll, and no cuts
 	olderReports bool                          // clients count nothing but times by endpoint and know of no cuts, as in version 0.3
-	ungoverned   bool                          // the governor learns nothing, which leaves all harm to the limiter
-	clock        bool                          // leases carry one, so there are quiet periods
+	clock        bool                          // leases carry one, so there are trials and probes
 	hints        map[string]map[string]float64 // by segment and plan; nil for none
 	shard        func() string
 	segment      func() string
@@ -183,9 +181,6 @@ func (w *world) request(now mono.Time) {
 		w.decided(d)
 	}
 	ending := d.Reason
-	if ending == choose.Quiet {
-		w.sums["quiet"]++
-	}
 	if d.Plan != nil {
 		ending = w.ending(in, d)
 		for _, key := range []string{"attempts", d.Plan.Name, in.Segment, in.Segment + "/" + d.Plan.Name} {
@@ -243,6 +238,9 @@ func (w *world) exchange() {
 				e.Failed, e.Plans, e.ClientSeconds = 0, nil, 0
 			}
 		}
+		if w.olderReports {
+			r.Slices, r.InTrials = nil, 0
+		}
 		relay.AddClient(r)
 		c.reported = w.now
 	}
@@ -267,9 +265,6 @@ func (w *world) exchange() {
 		w.brain.SetClock(w.now, unixMs)
 		c.SetClock(w.now, unixMs)
 	}
-	if w.ungoverned {
-		w.brain.scope = governor.NewScope(reportCovers)
-	}
 	report, began := relay.Drain(), time.Now()
 	w.brain.Report(w.now, report)
 	w.out = w.brain.Advance(w.now)
@@ -290,11 +285,11 @@ func (w *world) exchange() {
 			for _, p := range terms.Plans {
 				p.Toll = 0
 			}
-			terms.Cuts = nil
+			terms.Cuts, terms.Trial = nil, nil
 		}
 		if w.olderReports {
 			terms = proto.CloneOf(terms)
-			terms.Cuts = nil
+			terms.Cuts, terms.Trial = nil, nil
 		}
 		w.terms = choose.Compile(terms)
 	}

@@ -61,13 +61,12 @@ func fullBelongings() *pb.Belongings {
 	all := &pb.Belongings{}
 	fill(all.ProtoReflect())
 	all.Pools[0].Name = "model"
-	all.Plans[0].Bound = 0 // It is no longer written.
 	// The plan's cuts are its governor's while a version is configured, and the version's own while it is not.
 	earlier := proto.CloneOf(all.Plans[0])
 	earlier.Version, earlier.Imported[0].Version, all.Plans[0].Cuts = "v0", "v0", nil
+	all.Plans[0].Level.Version, earlier.Level.Version = "@v1", "@v0"
+	all.Plans[0].Level.Climb, earlier.Level.Climb = 1, 1
 	all.Plans = append(all.Plans, earlier)
-	v := all.Governor.Verdicts[0]
-	v.Mean, v.Covariance, v.Latest = slices.Repeat(v.Mean, 4), slices.Repeat(v.Covariance, 16), slices.Repeat(v.Latest, 4)
 	return all
 }
 
@@ -116,9 +115,6 @@ func TestEveryFieldOfAPlansBelongingsIsCarried(t *testing.T) {
 			event(w)
 			got := policy.Divide(w.all.owner("a").Belongings(), func(plan string) string { return plan })["a"]
 			want := fullBelongings()
-			if name == "a rollback" { // The fit is of all an endpoint's plans together. What it took from this version is in its retreat.
-				want.Governor.Verdicts = nil
-			}
 			if !proto.Equal(got, want) {
 				t.Errorf("the plan has\n%v\nand had\n%v", got, want)
 			}
@@ -128,7 +124,7 @@ func TestEveryFieldOfAPlansBelongingsIsCarried(t *testing.T) {
 
 // A field that is added to a leader's state must be added to the belongings, or be named here as no plan's.
 func TestEveryFieldOfAStateIsABelongingOrNoPlans(t *testing.T) {
-	noPlans := strings.Fields(`format terms config_digest limit clients next_tick_s tails guard_limit stolen_limit crowded round_owed
+	noPlans := strings.Fields(`format terms config_digest limit clients next_tick_s tails crowded
 		epoch horizon gates gate_addrs gate_lives_s services lists_withdrawals`)
 	state := policy.WithBelongings(nil, fullBelongings())
 	if got := policy.BelongingsIn(state); !proto.Equal(got, fullBelongings()) {

@@ -46,7 +46,7 @@ func TestTheLeaderKeepsTheCutsThatCellsHaveMade(t *testing.T) {
 	for name, change := range upheavals {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, cutServices)
-			w.all.SetClock(w.now, 1)
+			w.setClock()
 			cut := &pb.CutStatus{Plan: "a", Version: "@one", Cell: "x", Endpoint: "home", State: "resting", NextTryS: 20, Local: true, Lasting: &pb.SavedCut{Limit: 3, RestS: 20}}
 			w.all.owner("a").Report(w.now, &pb.Report{Clients: &pb.ClientReport{ClientSeconds: 1, Requests: 1, Cuts: []*pb.CutStatus{cut}}})
 			w.run(time.Second)
@@ -79,7 +79,7 @@ func TestACutForAnotherServiceIsKeptWithItsVictim(t *testing.T) {
 
 func TestASuccessorsFirstTermsHaveACellsCutThatIsNewerThanTheSavedTerms(t *testing.T) {
 	w := newWorld(t, cutServices, "a")
-	w.all.SetClock(w.now, 1)
+	w.setClock()
 	w.tenants[0].rate = 300
 	w.run(15 * time.Second)
 	cut := &pb.CutStatus{Plan: "a", Cell: "x", Endpoint: "home", Lasting: &pb.SavedCut{RestS: 20}}

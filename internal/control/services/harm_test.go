@@ -19,7 +19,7 @@ import (
 func harmWorld(t *testing.T, victim int, harm func(w *world, perSecond float64, r *result)) *world {
 	w := newWorld(t, strings.Replace(twoServices, "live", "shadow", 1), "a", "b")
 	w.reach = []cells.Reach{{Cores: 100}}
-	w.all.SetClock(w.now, 1)
+	w.setClock()
 	counts := map[mono.Time]float64{}
 	for i, n := range w.tenants {
 		n.rate, n.end = 600, func(d choose.Decision, r *result) {
@@ -70,7 +70,7 @@ func TestAPlanThatHarmsAnotherServiceIsCut(t *testing.T) {
 				w.run(time.Second)
 			}
 			w.failOver()
-			w.all.SetClock(w.now, 1)
+			w.setClock()
 			if harmed := w.harmedFor(15); harmed > 0 {
 				t.Errorf("after a failover in its rest, it did harm for %d s", harmed)
 			}
@@ -89,10 +89,10 @@ func TestAServiceThatHarmsItselfGetsNoOtherCut(t *testing.T) {
 
 func (w *world) listsLimited() bool {
 	s, _, _ := w.all.Status(w.now, "")
-	return slices.ContainsFunc(s.Cuts, func(c *pb.CutStatus) bool { return c.State == "limited" })
+	return slices.ContainsFunc(s.Cuts, func(c *pb.CutStatus) bool { return c.Endpoint == "" && c.NextTryS > 0 })
 }
 
-// limitedWorld returns once the safe start has limited the plan a.
+// limitedWorld returns once the trial has limited the plan a.
 func limitedWorld(t *testing.T) *world {
 	slowtest.Sweep(t)
 	t.Parallel()
@@ -114,12 +114,12 @@ func (w *world) moveToANewService() {
 	w.tenants[0].name, w.tenants[0].prepare = "c", func(in *choose.Input) { in.Endpoint, in.Hints[0].Plan = "a0", "a" }
 }
 
-func TestASafeStartsLimitOutlastsAFailoverAndAMove(t *testing.T) {
+func TestAVerdictOutlastsAFailoverAndAMove(t *testing.T) {
 	for name, event := range map[string]func(*world){"a failover": (*world).failOver, "a move": (*world).moveToANewService} {
 		t.Run(name, func(t *testing.T) {
 			w := limitedWorld(t)
 			event(w)
-			w.all.SetClock(w.now, 1)
+			w.setClock()
 			w.run(5 * time.Second)
 			if w.run(5 * time.Second); !w.listsLimited() || w.tenants[0].attempts > 30 {
 				t.Errorf("the plan has %v attempts a second, and is listed as limited: %v", w.tenants[0].attempts, w.listsLimited())
@@ -128,10 +128,10 @@ func TestASafeStartsLimitOutlastsAFailoverAndAMove(t *testing.T) {
 	}
 }
 
-func TestASafeStartsLimitHoldsWhileANewServicesTrafficSeemsThin(t *testing.T) {
+func TestAVerdictHoldsWhileANewServicesTrafficSeemsThin(t *testing.T) {
 	w := limitedWorld(t)
 	w.moveToANewService()
-	w.all.SetClock(w.now, 1)
+	w.setClock()
 	w.tenants[0].rate = 180
 	w.run(3 * time.Second)
 	if w.run(time.Second); w.tenants[0].attempts > 30 {
@@ -181,7 +181,7 @@ func TestARelapseAfterAFailoverDoublesTheRest(t *testing.T) {
 		t.Fatal("the plan was never cut")
 	}
 	w.failOver()
-	w.all.SetClock(w.now, 1)
+	w.setClock()
 	w.run(20 * time.Second)
 	if !restsFor(15) || w.tenants[0].terms.Cuts[0].NextTryS < 35 {
 		t.Errorf("the next cut is %v", w.tenants[0].terms.Cuts)

@@ -162,7 +162,7 @@ func (a *All) tellEstimates(now mono.Time) {
 	}
 }
 
-// SetClock gives the wall clock at now, which times quiet periods.
+// SetClock gives the wall clock at now, which numbers the trials' slices.
 func (a *All) SetClock(now mono.Time, unixMs int64) {
 	a.mu.Lock()
 	defer a.mu.Unlock()

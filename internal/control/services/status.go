@@ -41,7 +41,7 @@ func (a *All) Status(now mono.Time, name string) (*pb.PolicyStatus, []*pb.Servic
 	brief := len(described) > 1 && a.values() > mostValues
 	joint, left := map[string][]*pb.Advice{}, patience
 	for _, s := range described {
-		status, shared := &pb.PolicyStatus{Stopped: settings.Stopped, Limit: settings.Limit, GuardLimit: 1}, a.jointAdvice(s)
+		status, shared := &pb.PolicyStatus{Stopped: settings.Stopped, Limit: settings.Limit}, a.jointAdvice(s)
 		if !a.read(s, &left, func() {
 			status = s.Status(now)
 			for i := 0; brief && i < len(status.Plans); i++ {
@@ -135,11 +135,11 @@ func join(each []*pb.PolicyStatus) *pb.PolicyStatus {
 		return each[0]
 	}
 	slices.SortStableFunc(each, func(a, b *pb.PolicyStatus) int { return cmp.Compare(b.RequestsPerS, a.RequestsPerS) })
-	all, sum := &pb.PolicyStatus{}, &pb.PolicyStatus{GuardLimit: 1, Reasons: map[string]float64{}}
+	all, sum := &pb.PolicyStatus{}, &pb.PolicyStatus{Reasons: map[string]float64{}}
 	for _, s := range each {
 		proto.Merge(all, s)
 		sum.Clients, sum.RequestsPerS = sum.Clients+s.Clients, sum.RequestsPerS+s.RequestsPerS
-		sum.GuardLimit, sum.Slowdown, sum.Stolen = min(sum.GuardLimit, s.GuardLimit), max(sum.Slowdown, s.Slowdown), max(sum.Stolen, s.Stolen)
+		sum.Stolen = max(sum.Stolen, s.Stolen)
 	}
 	for _, s := range each {
 		weight := s.RequestsPerS / max(sum.RequestsPerS, 1e-9)
@@ -148,7 +148,7 @@ func join(each []*pb.PolicyStatus) *pb.PolicyStatus {
 			sum.Reasons[reason] += weight * share
 		}
 	}
-	all.Clients, all.RequestsPerS, all.GuardLimit, all.Slowdown, all.Stolen = sum.Clients, sum.RequestsPerS, sum.GuardLimit, sum.Slowdown, sum.Stolen
+	all.Clients, all.RequestsPerS, all.Stolen = sum.Clients, sum.RequestsPerS, sum.Stolen
 	all.Coverage, all.Reasons = sum.Coverage, sum.Reasons
 
 	all.Endpoints = distinct(all.Endpoints, func(e *pb.EndpointStatus) [2]string { return [2]string{e.Name} })

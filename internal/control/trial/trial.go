@@ -39,6 +39,7 @@ type Runner struct {
 	// testing is the share of recent requests whose cells were testing.
 	testing float64
 	terms   *pb.Trial
+	plans   map[string]*followed
 	// promises is nil in a cell.
 	promises promises
 }
@@ -56,7 +57,7 @@ func ForFleet(seed uint64) *Runner {
 }
 
 func newRunner(cfg harm.Config, reports, news time.Duration) *Runner {
-	r := &Runner{trial: harm.New(cfg), reports: reports, news: news, losses: map[int64][]harm.Loss{}}
+	r := &Runner{trial: harm.New(cfg), reports: reports, news: news, plans: map[string]*followed{}, losses: map[int64][]harm.Loss{}}
 	r.publish()
 	return r
 }
@@ -109,7 +110,7 @@ func (r *Runner) read(slice int64) harm.Reading {
 	reading := harm.Reading{Slice: slice, Losses: r.losses[slice]}
 	delete(r.losses, slice)
 	for _, p := range s.Plans {
-		if p.Wanted > 0 {
+		if r.counts(p) {
 			reading.Plans = append(reading.Plans, harm.Use{Plan: p.Plan, Version: "@" + p.Version, Wanted: max(p.CostMs, leastCostMs) * float64(p.Wanted) / float64(s.Requests), Apart: p.Apart, Allowed: p.Allowed / float64(p.Wanted)})
 		}
 	}
@@ -117,6 +118,9 @@ func (r *Runner) read(slice int64) harm.Reading {
 		return reading
 	}
 	for _, e := range s.Endpoints {
+		if isSmall(e, s) { // A verdict holds on every endpoint, and probes can cut a plan on one.
+			e.Failed = 0
+		}
 		reading.Endpoints = append(reading.Endpoints, harm.Endpoint{Name: e.Name, Times: meter.TimesOf(e.Times), Failed: float64(e.Failed), Sizes: e.Sizes, LogSizes: e.LogSizes})
 	}
 	return reading

@@ -45,7 +45,7 @@ func (q *quiet) plan(now mono.Time, r *rand.Rand) {
 func (q *quiet) advance(now mono.Time, servesBaseline bool, r *rand.Rand) mono.Time {
 	switch {
 	case now < q.until:
-	case q.on || !servesBaseline || !oldguards.On("gatequiet"):
+	case q.on || !servesBaseline:
 		q.plan(now, r)
 	default:
 		q.on, q.until = true, now.Add(quietPeriod)

@@ -78,17 +78,11 @@ func warnings(s *pb.ClusterStatus) (notes []Note) {
 	if limit := s.GetControls().GetLimit(); limit < 1 {
 		notes = append(notes, Note{Idle, fmt.Sprintf("Limited to %s of spare capacity. `ebb limit 100%%` lifts the limit.", Percent(limit))})
 	}
-	if limit := s.GetPolicy().GetGuardLimit(); limit > 0 && limit < 1 {
-		notes = append(notes, Note{Bad, fmt.Sprintf("Extra work slowed baseline at the clients, so it is limited to %s of spare capacity. Front ends may be short of CPU or network.", Percent(limit))})
-	}
 	notes = append(notes, scopes(s)...)
 	notes = append(notes, cuts(s.GetPolicy())...)
 	for _, r := range s.GetPolicy().GetResources() {
 		if r.GetGates() == 0 && r.GetShard() == "" && !r.GetLocal() {
 			notes = append(notes, Note{Idle, fmt.Sprintf("The pool %s has no usable gate, so plans that need it are not run.", resourceName(r))})
-		}
-		if r.GetHarmed() {
-			notes = append(notes, Note{Bad, fmt.Sprintf("Extra work slowed baseline on %s, so its share was cut to %s.", resourceName(r), Percent(r.GetShare()))})
 		}
 	}
 	notes = append(notes, slowStores(s.GetPolicy())...)

@@ -104,7 +104,9 @@ type ClientReport struct {
 	Stores []*StoreReport `protobuf:"bytes,21,rep,name=stores,proto3" json:"stores,omitempty"`
 	Slices []*SliceReport `protobuf:"bytes,80,rep,name=slices,proto3" json:"slices,omitempty"`
 	// The clock that numbers them, as the client last read it. Only a report to a dispatcher has it.
-	UnixMs        int64 `protobuf:"varint,81,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	UnixMs int64 `protobuf:"varint,81,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	// The requests of clients that obey trials.
+	InTrials      uint64 `protobuf:"varint,82,opt,name=in_trials,json=inTrials,proto3" json:"in_trials,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -254,6 +256,13 @@ func (x *ClientReport) GetSlices() []*SliceReport {
 func (x *ClientReport) GetUnixMs() int64 {
 	if x != nil {
 		return x.UnixMs
+	}
+	return 0
+}
+
+func (x *ClientReport) GetInTrials() uint64 {
+	if x != nil {
+		return x.InTrials
 	}
 	return 0
 }
@@ -655,8 +664,7 @@ type EndpointReport struct {
 	// Baseline's own completion times, never the replies'.
 	Baseline *Sketch `protobuf:"bytes,2,opt,name=baseline,proto3" json:"baseline,omitempty"`
 	// How long replies of requests that attempted a plan were held.
-	AddedWait    *Sketch        `protobuf:"bytes,3,opt,name=added_wait,json=addedWait,proto3" json:"added_wait,omitempty"`
-	QuietPeriods []*QuietReport `protobuf:"bytes,4,rep,name=quiet_periods,json=quietPeriods,proto3" json:"quiet_periods,omitempty"`
+	AddedWait *Sketch `protobuf:"bytes,3,opt,name=added_wait,json=addedWait,proto3" json:"added_wait,omitempty"`
 	// The requests whose baseline failed. They have no time, so they are not in baseline.
 	Failed uint64       `protobuf:"varint,5,opt,name=failed,proto3" json:"failed,omitempty"`
 	Plans  []*PlanCount `protobuf:"bytes,6,rep,name=plans,proto3" json:"plans,omitempty"`
@@ -720,13 +728,6 @@ func (x *EndpointReport) GetBaseline() *Sketch {
 func (x *EndpointReport) GetAddedWait() *Sketch {
 	if x != nil {
 		return x.AddedWait
-	}
-	return nil
-}
-
-func (x *EndpointReport) GetQuietPeriods() []*QuietReport {
-	if x != nil {
-		return x.QuietPeriods
 	}
 	return nil
 }
@@ -885,60 +886,6 @@ func (x *PlanCount) GetVersion() string {
 	return ""
 }
 
-// QuietReport is baseline's completion times in one QuietPeriod, and just before and after it.
-type QuietReport struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	StartMs int64                  `protobuf:"varint,1,opt,name=start_ms,json=startMs,proto3" json:"start_ms,omitempty"`
-	// Equally long spans: the one in the period, and then those beside it in order of time.
-	Spans         []*Sketch `protobuf:"bytes,4,rep,name=spans,proto3" json:"spans,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *QuietReport) Reset() {
-	*x = QuietReport{}
-	mi := &file_ebb_v1_report_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *QuietReport) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*QuietReport) ProtoMessage() {}
-
-func (x *QuietReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use QuietReport.ProtoReflect.Descriptor instead.
-func (*QuietReport) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *QuietReport) GetStartMs() int64 {
-	if x != nil {
-		return x.StartMs
-	}
-	return 0
-}
-
-func (x *QuietReport) GetSpans() []*Sketch {
-	if x != nil {
-		return x.Spans
-	}
-	return nil
-}
-
 // Offer describes one request, drawn without regard to what it got.
 type Offer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -963,7 +910,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_ebb_v1_report_proto_msgTypes[10]
+	mi := &file_ebb_v1_report_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +922,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[10]
+	mi := &file_ebb_v1_report_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +935,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{10}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Offer) GetWeight() float32 {
@@ -1072,7 +1019,7 @@ type OfferedPlan struct {
 
 func (x *OfferedPlan) Reset() {
 	*x = OfferedPlan{}
-	mi := &file_ebb_v1_report_proto_msgTypes[11]
+	mi := &file_ebb_v1_report_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +1031,7 @@ func (x *OfferedPlan) String() string {
 func (*OfferedPlan) ProtoMessage() {}
 
 func (x *OfferedPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[11]
+	mi := &file_ebb_v1_report_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +1044,7 @@ func (x *OfferedPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferedPlan.ProtoReflect.Descriptor instead.
 func (*OfferedPlan) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{11}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *OfferedPlan) GetName() string {
@@ -1137,7 +1084,7 @@ type EndingCount struct {
 
 func (x *EndingCount) Reset() {
 	*x = EndingCount{}
-	mi := &file_ebb_v1_report_proto_msgTypes[12]
+	mi := &file_ebb_v1_report_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1149,7 +1096,7 @@ func (x *EndingCount) String() string {
 func (*EndingCount) ProtoMessage() {}
 
 func (x *EndingCount) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[12]
+	mi := &file_ebb_v1_report_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1162,7 +1109,7 @@ func (x *EndingCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndingCount.ProtoReflect.Descriptor instead.
 func (*EndingCount) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{12}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *EndingCount) GetSegment() string {
@@ -1214,7 +1161,7 @@ type AttemptCount struct {
 
 func (x *AttemptCount) Reset() {
 	*x = AttemptCount{}
-	mi := &file_ebb_v1_report_proto_msgTypes[13]
+	mi := &file_ebb_v1_report_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1226,7 +1173,7 @@ func (x *AttemptCount) String() string {
 func (*AttemptCount) ProtoMessage() {}
 
 func (x *AttemptCount) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[13]
+	mi := &file_ebb_v1_report_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1239,7 +1186,7 @@ func (x *AttemptCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttemptCount.ProtoReflect.Descriptor instead.
 func (*AttemptCount) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{13}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AttemptCount) GetPlan() string {
@@ -1292,7 +1239,7 @@ type ShardCount struct {
 
 func (x *ShardCount) Reset() {
 	*x = ShardCount{}
-	mi := &file_ebb_v1_report_proto_msgTypes[14]
+	mi := &file_ebb_v1_report_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1304,7 +1251,7 @@ func (x *ShardCount) String() string {
 func (*ShardCount) ProtoMessage() {}
 
 func (x *ShardCount) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[14]
+	mi := &file_ebb_v1_report_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1317,7 +1264,7 @@ func (x *ShardCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCount.ProtoReflect.Descriptor instead.
 func (*ShardCount) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{14}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ShardCount) GetName() string {
@@ -1373,7 +1320,7 @@ type GateUse struct {
 
 func (x *GateUse) Reset() {
 	*x = GateUse{}
-	mi := &file_ebb_v1_report_proto_msgTypes[15]
+	mi := &file_ebb_v1_report_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1385,7 +1332,7 @@ func (x *GateUse) String() string {
 func (*GateUse) ProtoMessage() {}
 
 func (x *GateUse) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[15]
+	mi := &file_ebb_v1_report_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1398,7 +1345,7 @@ func (x *GateUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GateUse.ProtoReflect.Descriptor instead.
 func (*GateUse) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{15}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GateUse) GetTotal() float64 {
@@ -1486,7 +1433,7 @@ type GateReport struct {
 
 func (x *GateReport) Reset() {
 	*x = GateReport{}
-	mi := &file_ebb_v1_report_proto_msgTypes[16]
+	mi := &file_ebb_v1_report_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1498,7 +1445,7 @@ func (x *GateReport) String() string {
 func (*GateReport) ProtoMessage() {}
 
 func (x *GateReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[16]
+	mi := &file_ebb_v1_report_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1511,7 +1458,7 @@ func (x *GateReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GateReport.ProtoReflect.Descriptor instead.
 func (*GateReport) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{16}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GateReport) GetUse() *GateUse {
@@ -1566,7 +1513,7 @@ type StageWork struct {
 
 func (x *StageWork) Reset() {
 	*x = StageWork{}
-	mi := &file_ebb_v1_report_proto_msgTypes[17]
+	mi := &file_ebb_v1_report_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1578,7 +1525,7 @@ func (x *StageWork) String() string {
 func (*StageWork) ProtoMessage() {}
 
 func (x *StageWork) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[17]
+	mi := &file_ebb_v1_report_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1591,7 +1538,7 @@ func (x *StageWork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageWork.ProtoReflect.Descriptor instead.
 func (*StageWork) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{17}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StageWork) GetPlan() string {
@@ -1651,7 +1598,7 @@ type CostBand struct {
 
 func (x *CostBand) Reset() {
 	*x = CostBand{}
-	mi := &file_ebb_v1_report_proto_msgTypes[18]
+	mi := &file_ebb_v1_report_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1663,7 +1610,7 @@ func (x *CostBand) String() string {
 func (*CostBand) ProtoMessage() {}
 
 func (x *CostBand) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[18]
+	mi := &file_ebb_v1_report_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1676,7 +1623,7 @@ func (x *CostBand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CostBand.ProtoReflect.Descriptor instead.
 func (*CostBand) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{18}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CostBand) GetCount() float32 {
@@ -1738,7 +1685,7 @@ type CapDraw struct {
 
 func (x *CapDraw) Reset() {
 	*x = CapDraw{}
-	mi := &file_ebb_v1_report_proto_msgTypes[19]
+	mi := &file_ebb_v1_report_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1750,7 +1697,7 @@ func (x *CapDraw) String() string {
 func (*CapDraw) ProtoMessage() {}
 
 func (x *CapDraw) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[19]
+	mi := &file_ebb_v1_report_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1763,7 +1710,7 @@ func (x *CapDraw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CapDraw.ProtoReflect.Descriptor instead.
 func (*CapDraw) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{19}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CapDraw) GetCap() string {
@@ -1822,7 +1769,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_ebb_v1_report_proto_msgTypes[20]
+	mi := &file_ebb_v1_report_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1834,7 +1781,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[20]
+	mi := &file_ebb_v1_report_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1847,7 +1794,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{20}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Report) GetClients() *ClientReport {
@@ -1902,7 +1849,7 @@ type StoreReport struct {
 
 func (x *StoreReport) Reset() {
 	*x = StoreReport{}
-	mi := &file_ebb_v1_report_proto_msgTypes[21]
+	mi := &file_ebb_v1_report_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1914,7 +1861,7 @@ func (x *StoreReport) String() string {
 func (*StoreReport) ProtoMessage() {}
 
 func (x *StoreReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[21]
+	mi := &file_ebb_v1_report_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1927,7 +1874,7 @@ func (x *StoreReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreReport.ProtoReflect.Descriptor instead.
 func (*StoreReport) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{21}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StoreReport) GetName() string {
@@ -2013,7 +1960,7 @@ type StoreTrips struct {
 
 func (x *StoreTrips) Reset() {
 	*x = StoreTrips{}
-	mi := &file_ebb_v1_report_proto_msgTypes[22]
+	mi := &file_ebb_v1_report_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2025,7 +1972,7 @@ func (x *StoreTrips) String() string {
 func (*StoreTrips) ProtoMessage() {}
 
 func (x *StoreTrips) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[22]
+	mi := &file_ebb_v1_report_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2038,7 +1985,7 @@ func (x *StoreTrips) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreTrips.ProtoReflect.Descriptor instead.
 func (*StoreTrips) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{22}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StoreTrips) GetEndpoint() string {
@@ -2076,7 +2023,7 @@ type PoolReport struct {
 
 func (x *PoolReport) Reset() {
 	*x = PoolReport{}
-	mi := &file_ebb_v1_report_proto_msgTypes[23]
+	mi := &file_ebb_v1_report_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2088,7 +2035,7 @@ func (x *PoolReport) String() string {
 func (*PoolReport) ProtoMessage() {}
 
 func (x *PoolReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[23]
+	mi := &file_ebb_v1_report_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2101,7 +2048,7 @@ func (x *PoolReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolReport.ProtoReflect.Descriptor instead.
 func (*PoolReport) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{23}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PoolReport) GetName() string {
@@ -2142,7 +2089,7 @@ type ShardUse struct {
 
 func (x *ShardUse) Reset() {
 	*x = ShardUse{}
-	mi := &file_ebb_v1_report_proto_msgTypes[24]
+	mi := &file_ebb_v1_report_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2154,7 +2101,7 @@ func (x *ShardUse) String() string {
 func (*ShardUse) ProtoMessage() {}
 
 func (x *ShardUse) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[24]
+	mi := &file_ebb_v1_report_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2167,7 +2114,7 @@ func (x *ShardUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardUse.ProtoReflect.Descriptor instead.
 func (*ShardUse) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{24}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ShardUse) GetName() string {
@@ -2201,7 +2148,7 @@ type ZoneReport struct {
 
 func (x *ZoneReport) Reset() {
 	*x = ZoneReport{}
-	mi := &file_ebb_v1_report_proto_msgTypes[25]
+	mi := &file_ebb_v1_report_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2213,7 +2160,7 @@ func (x *ZoneReport) String() string {
 func (*ZoneReport) ProtoMessage() {}
 
 func (x *ZoneReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[25]
+	mi := &file_ebb_v1_report_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2226,7 +2173,7 @@ func (x *ZoneReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ZoneReport.ProtoReflect.Descriptor instead.
 func (*ZoneReport) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{25}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ZoneReport) GetName() string {
@@ -2283,7 +2230,7 @@ type CellRequests struct {
 
 func (x *CellRequests) Reset() {
 	*x = CellRequests{}
-	mi := &file_ebb_v1_report_proto_msgTypes[26]
+	mi := &file_ebb_v1_report_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2295,7 +2242,7 @@ func (x *CellRequests) String() string {
 func (*CellRequests) ProtoMessage() {}
 
 func (x *CellRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[26]
+	mi := &file_ebb_v1_report_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2308,7 +2255,7 @@ func (x *CellRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellRequests.ProtoReflect.Descriptor instead.
 func (*CellRequests) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{26}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CellRequests) GetCell() string {
@@ -2346,7 +2293,7 @@ type ZoneUse struct {
 
 func (x *ZoneUse) Reset() {
 	*x = ZoneUse{}
-	mi := &file_ebb_v1_report_proto_msgTypes[27]
+	mi := &file_ebb_v1_report_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2358,7 +2305,7 @@ func (x *ZoneUse) String() string {
 func (*ZoneUse) ProtoMessage() {}
 
 func (x *ZoneUse) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[27]
+	mi := &file_ebb_v1_report_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2371,7 +2318,7 @@ func (x *ZoneUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ZoneUse.ProtoReflect.Descriptor instead.
 func (*ZoneUse) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{27}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ZoneUse) GetZone() string {
@@ -2409,7 +2356,7 @@ const file_ebb_v1_report_proto_rawDesc = "" +
 	"\x13ebb/v1/report.proto\x12\x06ebb.v1\x1a\x15ebb/v1/features.proto\x1a\x12ebb/v1/terms.proto\":\n" +
 	"\x06Sketch\x12\x18\n" +
 	"\abuckets\x18\x01 \x03(\rR\abuckets\x12\x16\n" +
-	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xad\x05\n" +
+	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xca\x05\n" +
 	"\fClientReport\x12%\n" +
 	"\x0eclient_seconds\x18\x01 \x01(\x01R\rclientSeconds\x12\x1a\n" +
 	"\brequests\x18\x02 \x01(\x04R\brequests\x124\n" +
@@ -2428,7 +2375,8 @@ const file_ebb_v1_report_proto_rawDesc = "" +
 	"\x05pools\x18\x14 \x03(\v2\x12.ebb.v1.PoolReportR\x05pools\x12+\n" +
 	"\x06stores\x18\x15 \x03(\v2\x13.ebb.v1.StoreReportR\x06stores\x12+\n" +
 	"\x06slices\x18P \x03(\v2\x13.ebb.v1.SliceReportR\x06slices\x12\x17\n" +
-	"\aunix_ms\x18Q \x01(\x03R\x06unixMs\"\xe8\x01\n" +
+	"\aunix_ms\x18Q \x01(\x03R\x06unixMs\x12\x1b\n" +
+	"\tin_trials\x18R \x01(\x04R\binTrials\"\xe8\x01\n" +
 	"\vSliceReport\x12\x14\n" +
 	"\x05slice\x18\x01 \x01(\x03R\x05slice\x12\x18\n" +
 	"\atesting\x18\x02 \x01(\bR\atesting\x12\x12\n" +
@@ -2458,13 +2406,12 @@ const file_ebb_v1_report_proto_rawDesc = "" +
 	"\x05texts\x18\x04 \x03(\v2\x13.ebb.v1.TroubleTextR\x05texts\"7\n" +
 	"\vTroubleText\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"\xbc\x03\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\x88\x03\n" +
 	"\x0eEndpointReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
 	"\bbaseline\x18\x02 \x01(\v2\x0e.ebb.v1.SketchR\bbaseline\x12-\n" +
 	"\n" +
-	"added_wait\x18\x03 \x01(\v2\x0e.ebb.v1.SketchR\taddedWait\x128\n" +
-	"\rquiet_periods\x18\x04 \x03(\v2\x13.ebb.v1.QuietReportR\fquietPeriods\x12\x16\n" +
+	"added_wait\x18\x03 \x01(\v2\x0e.ebb.v1.SketchR\taddedWait\x12\x16\n" +
 	"\x06failed\x18\x05 \x01(\x04R\x06failed\x12'\n" +
 	"\x05plans\x18\x06 \x03(\v2\x11.ebb.v1.PlanCountR\x05plans\x12%\n" +
 	"\x0eclient_seconds\x18\a \x01(\x01R\rclientSeconds\x12*\n" +
@@ -2472,7 +2419,7 @@ const file_ebb_v1_report_proto_rawDesc = "" +
 	"\x0ftroubled_failed\x18\t \x01(\x04R\x0etroubledFailed\x12)\n" +
 	"\bper_size\x18\n" +
 	" \x01(\v2\x0e.ebb.v1.SketchR\aperSize\x12\x19\n" +
-	"\bin_cells\x18\v \x01(\bR\ainCells\"\xe6\x01\n" +
+	"\bin_cells\x18\v \x01(\bR\ainCellsJ\x04\b\x04\x10\x05\"\xe6\x01\n" +
 	"\tPlanCount\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\tR\x04plan\x12\x1a\n" +
 	"\battempts\x18\x02 \x01(\x04R\battempts\x12\x16\n" +
@@ -2481,10 +2428,7 @@ const file_ebb_v1_report_proto_rawDesc = "" +
 	"\bheld_out\x18\x05 \x01(\x04R\aheldOut\x12&\n" +
 	"\x0fheld_out_failed\x18\x06 \x01(\x04R\rheldOutFailed\x12\x1c\n" +
 	"\tthrottled\x18\a \x01(\x04R\tthrottled\x12\x18\n" +
-	"\aversion\x18\b \x01(\tR\aversion\"Z\n" +
-	"\vQuietReport\x12\x19\n" +
-	"\bstart_ms\x18\x01 \x01(\x03R\astartMs\x12$\n" +
-	"\x05spans\x18\x04 \x03(\v2\x0e.ebb.v1.SketchR\x05spansJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xaf\x02\n" +
+	"\aversion\x18\b \x01(\tR\aversion\"\xaf\x02\n" +
 	"\x05Offer\x12\x16\n" +
 	"\x06weight\x18\x01 \x01(\x02R\x06weight\x12\x1a\n" +
 	"\bendpoint\x18\x02 \x01(\tR\bendpoint\x12\x18\n" +
@@ -2620,7 +2564,7 @@ func file_ebb_v1_report_proto_rawDescGZIP() []byte {
 	return file_ebb_v1_report_proto_rawDescData
 }
 
-var file_ebb_v1_report_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_ebb_v1_report_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_ebb_v1_report_proto_goTypes = []any{
 	(*Sketch)(nil),         // 0: ebb.v1.Sketch
 	(*ClientReport)(nil),   // 1: ebb.v1.ClientReport
@@ -2631,39 +2575,38 @@ var file_ebb_v1_report_proto_goTypes = []any{
 	(*TroubleText)(nil),    // 6: ebb.v1.TroubleText
 	(*EndpointReport)(nil), // 7: ebb.v1.EndpointReport
 	(*PlanCount)(nil),      // 8: ebb.v1.PlanCount
-	(*QuietReport)(nil),    // 9: ebb.v1.QuietReport
-	(*Offer)(nil),          // 10: ebb.v1.Offer
-	(*OfferedPlan)(nil),    // 11: ebb.v1.OfferedPlan
-	(*EndingCount)(nil),    // 12: ebb.v1.EndingCount
-	(*AttemptCount)(nil),   // 13: ebb.v1.AttemptCount
-	(*ShardCount)(nil),     // 14: ebb.v1.ShardCount
-	(*GateUse)(nil),        // 15: ebb.v1.GateUse
-	(*GateReport)(nil),     // 16: ebb.v1.GateReport
-	(*StageWork)(nil),      // 17: ebb.v1.StageWork
-	(*CostBand)(nil),       // 18: ebb.v1.CostBand
-	(*CapDraw)(nil),        // 19: ebb.v1.CapDraw
-	(*Report)(nil),         // 20: ebb.v1.Report
-	(*StoreReport)(nil),    // 21: ebb.v1.StoreReport
-	(*StoreTrips)(nil),     // 22: ebb.v1.StoreTrips
-	(*PoolReport)(nil),     // 23: ebb.v1.PoolReport
-	(*ShardUse)(nil),       // 24: ebb.v1.ShardUse
-	(*ZoneReport)(nil),     // 25: ebb.v1.ZoneReport
-	(*CellRequests)(nil),   // 26: ebb.v1.CellRequests
-	(*ZoneUse)(nil),        // 27: ebb.v1.ZoneUse
-	(*CutStatus)(nil),      // 28: ebb.v1.CutStatus
-	(*OfferedFeature)(nil), // 29: ebb.v1.OfferedFeature
+	(*Offer)(nil),          // 9: ebb.v1.Offer
+	(*OfferedPlan)(nil),    // 10: ebb.v1.OfferedPlan
+	(*EndingCount)(nil),    // 11: ebb.v1.EndingCount
+	(*AttemptCount)(nil),   // 12: ebb.v1.AttemptCount
+	(*ShardCount)(nil),     // 13: ebb.v1.ShardCount
+	(*GateUse)(nil),        // 14: ebb.v1.GateUse
+	(*GateReport)(nil),     // 15: ebb.v1.GateReport
+	(*StageWork)(nil),      // 16: ebb.v1.StageWork
+	(*CostBand)(nil),       // 17: ebb.v1.CostBand
+	(*CapDraw)(nil),        // 18: ebb.v1.CapDraw
+	(*Report)(nil),         // 19: ebb.v1.Report
+	(*StoreReport)(nil),    // 20: ebb.v1.StoreReport
+	(*StoreTrips)(nil),     // 21: ebb.v1.StoreTrips
+	(*PoolReport)(nil),     // 22: ebb.v1.PoolReport
+	(*ShardUse)(nil),       // 23: ebb.v1.ShardUse
+	(*ZoneReport)(nil),     // 24: ebb.v1.ZoneReport
+	(*CellRequests)(nil),   // 25: ebb.v1.CellRequests
+	(*ZoneUse)(nil),        // 26: ebb.v1.ZoneUse
+	(*CutStatus)(nil),      // 27: ebb.v1.CutStatus
+	(*OfferedFeature)(nil), // 28: ebb.v1.OfferedFeature
 }
 var file_ebb_v1_report_proto_depIdxs = []int32{
 	7,  // 0: ebb.v1.ClientReport.endpoints:type_name -> ebb.v1.EndpointReport
-	10, // 1: ebb.v1.ClientReport.offers:type_name -> ebb.v1.Offer
-	12, // 2: ebb.v1.ClientReport.endings:type_name -> ebb.v1.EndingCount
-	13, // 3: ebb.v1.ClientReport.attempts:type_name -> ebb.v1.AttemptCount
-	14, // 4: ebb.v1.ClientReport.shards:type_name -> ebb.v1.ShardCount
-	25, // 5: ebb.v1.ClientReport.zones:type_name -> ebb.v1.ZoneReport
+	9,  // 1: ebb.v1.ClientReport.offers:type_name -> ebb.v1.Offer
+	11, // 2: ebb.v1.ClientReport.endings:type_name -> ebb.v1.EndingCount
+	12, // 3: ebb.v1.ClientReport.attempts:type_name -> ebb.v1.AttemptCount
+	13, // 4: ebb.v1.ClientReport.shards:type_name -> ebb.v1.ShardCount
+	24, // 5: ebb.v1.ClientReport.zones:type_name -> ebb.v1.ZoneReport
 	5,  // 6: ebb.v1.ClientReport.troubles:type_name -> ebb.v1.Trouble
-	28, // 7: ebb.v1.ClientReport.cuts:type_name -> ebb.v1.CutStatus
-	23, // 8: ebb.v1.ClientReport.pools:type_name -> ebb.v1.PoolReport
-	21, // 9: ebb.v1.ClientReport.stores:type_name -> ebb.v1.StoreReport
+	27, // 7: ebb.v1.ClientReport.cuts:type_name -> ebb.v1.CutStatus
+	22, // 8: ebb.v1.ClientReport.pools:type_name -> ebb.v1.PoolReport
+	20, // 9: ebb.v1.ClientReport.stores:type_name -> ebb.v1.StoreReport
 	2,  // 10: ebb.v1.ClientReport.slices:type_name -> ebb.v1.SliceReport
 	3,  // 11: ebb.v1.SliceReport.endpoints:type_name -> ebb.v1.SliceEndpoint
 	4,  // 12: ebb.v1.SliceReport.plans:type_name -> ebb.v1.SlicePlan
@@ -2672,37 +2615,35 @@ var file_ebb_v1_report_proto_depIdxs = []int32{
 	6,  // 15: ebb.v1.Trouble.texts:type_name -> ebb.v1.TroubleText
 	0,  // 16: ebb.v1.EndpointReport.baseline:type_name -> ebb.v1.Sketch
 	0,  // 17: ebb.v1.EndpointReport.added_wait:type_name -> ebb.v1.Sketch
-	9,  // 18: ebb.v1.EndpointReport.quiet_periods:type_name -> ebb.v1.QuietReport
-	8,  // 19: ebb.v1.EndpointReport.plans:type_name -> ebb.v1.PlanCount
-	0,  // 20: ebb.v1.EndpointReport.troubled:type_name -> ebb.v1.Sketch
-	0,  // 21: ebb.v1.EndpointReport.per_size:type_name -> ebb.v1.Sketch
-	0,  // 22: ebb.v1.QuietReport.spans:type_name -> ebb.v1.Sketch
-	11, // 23: ebb.v1.Offer.plans:type_name -> ebb.v1.OfferedPlan
-	29, // 24: ebb.v1.Offer.features:type_name -> ebb.v1.OfferedFeature
-	15, // 25: ebb.v1.GateReport.use:type_name -> ebb.v1.GateUse
-	0,  // 26: ebb.v1.GateReport.quiet:type_name -> ebb.v1.Sketch
-	0,  // 27: ebb.v1.GateReport.active:type_name -> ebb.v1.Sketch
-	17, // 28: ebb.v1.GateReport.stages:type_name -> ebb.v1.StageWork
-	19, // 29: ebb.v1.GateReport.draws:type_name -> ebb.v1.CapDraw
-	18, // 30: ebb.v1.StageWork.costs:type_name -> ebb.v1.CostBand
-	1,  // 31: ebb.v1.Report.clients:type_name -> ebb.v1.ClientReport
-	23, // 32: ebb.v1.Report.pools:type_name -> ebb.v1.PoolReport
-	21, // 33: ebb.v1.Report.stores:type_name -> ebb.v1.StoreReport
-	19, // 34: ebb.v1.Report.draws:type_name -> ebb.v1.CapDraw
-	0,  // 35: ebb.v1.StoreReport.reads:type_name -> ebb.v1.Sketch
-	22, // 36: ebb.v1.StoreReport.trips:type_name -> ebb.v1.StoreTrips
-	16, // 37: ebb.v1.PoolReport.gates:type_name -> ebb.v1.GateReport
-	24, // 38: ebb.v1.PoolReport.shards:type_name -> ebb.v1.ShardUse
-	27, // 39: ebb.v1.PoolReport.zones:type_name -> ebb.v1.ZoneUse
-	15, // 40: ebb.v1.ShardUse.use:type_name -> ebb.v1.GateUse
-	26, // 41: ebb.v1.ZoneReport.cells:type_name -> ebb.v1.CellRequests
-	12, // 42: ebb.v1.ZoneReport.enhanced:type_name -> ebb.v1.EndingCount
-	15, // 43: ebb.v1.ZoneUse.use:type_name -> ebb.v1.GateUse
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	8,  // 18: ebb.v1.EndpointReport.plans:type_name -> ebb.v1.PlanCount
+	0,  // 19: ebb.v1.EndpointReport.troubled:type_name -> ebb.v1.Sketch
+	0,  // 20: ebb.v1.EndpointReport.per_size:type_name -> ebb.v1.Sketch
+	10, // 21: ebb.v1.Offer.plans:type_name -> ebb.v1.OfferedPlan
+	28, // 22: ebb.v1.Offer.features:type_name -> ebb.v1.OfferedFeature
+	14, // 23: ebb.v1.GateReport.use:type_name -> ebb.v1.GateUse
+	0,  // 24: ebb.v1.GateReport.quiet:type_name -> ebb.v1.Sketch
+	0,  // 25: ebb.v1.GateReport.active:type_name -> ebb.v1.Sketch
+	16, // 26: ebb.v1.GateReport.stages:type_name -> ebb.v1.StageWork
+	18, // 27: ebb.v1.GateReport.draws:type_name -> ebb.v1.CapDraw
+	17, // 28: ebb.v1.StageWork.costs:type_name -> ebb.v1.CostBand
+	1,  // 29: ebb.v1.Report.clients:type_name -> ebb.v1.ClientReport
+	22, // 30: ebb.v1.Report.pools:type_name -> ebb.v1.PoolReport
+	20, // 31: ebb.v1.Report.stores:type_name -> ebb.v1.StoreReport
+	18, // 32: ebb.v1.Report.draws:type_name -> ebb.v1.CapDraw
+	0,  // 33: ebb.v1.StoreReport.reads:type_name -> ebb.v1.Sketch
+	21, // 34: ebb.v1.StoreReport.trips:type_name -> ebb.v1.StoreTrips
+	15, // 35: ebb.v1.PoolReport.gates:type_name -> ebb.v1.GateReport
+	23, // 36: ebb.v1.PoolReport.shards:type_name -> ebb.v1.ShardUse
+	26, // 37: ebb.v1.PoolReport.zones:type_name -> ebb.v1.ZoneUse
+	14, // 38: ebb.v1.ShardUse.use:type_name -> ebb.v1.GateUse
+	25, // 39: ebb.v1.ZoneReport.cells:type_name -> ebb.v1.CellRequests
+	11, // 40: ebb.v1.ZoneReport.enhanced:type_name -> ebb.v1.EndingCount
+	14, // 41: ebb.v1.ZoneUse.use:type_name -> ebb.v1.GateUse
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_report_proto_init() }
@@ -2712,14 +2653,14 @@ func file_ebb_v1_report_proto_init() {
 	}
 	file_ebb_v1_features_proto_init()
 	file_ebb_v1_terms_proto_init()
-	file_ebb_v1_report_proto_msgTypes[27].OneofWrappers = []any{}
+	file_ebb_v1_report_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ebb_v1_report_proto_rawDesc), len(file_ebb_v1_report_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

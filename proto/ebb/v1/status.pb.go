@@ -21,59 +21,6 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// HarmTest is what told the limiter of harm to baseline.
-type HarmTest int32
-
-const (
-	HarmTest_HARM_TEST_NONE        HarmTest = 0
-	HarmTest_HARM_TEST_GATES       HarmTest = 1
-	HarmTest_HARM_TEST_FRONT_ENDS  HarmTest = 2
-	HarmTest_HARM_TEST_STOLEN_TIME HarmTest = 3
-)
-
-// Enum value maps for HarmTest.
-var (
-	HarmTest_name = map[int32]string{
-		0: "HARM_TEST_NONE",
-		1: "HARM_TEST_GATES",
-		2: "HARM_TEST_FRONT_ENDS",
-		3: "HARM_TEST_STOLEN_TIME",
-	}
-	HarmTest_value = map[string]int32{
-		"HARM_TEST_NONE":        0,
-		"HARM_TEST_GATES":       1,
-		"HARM_TEST_FRONT_ENDS":  2,
-		"HARM_TEST_STOLEN_TIME": 3,
-	}
-)
-
-func (x HarmTest) Enum() *HarmTest {
-	p := new(HarmTest)
-	*p = x
-	return p
-}
-
-func (x HarmTest) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (HarmTest) Descriptor() protoreflect.EnumDescriptor {
-	return file_ebb_v1_status_proto_enumTypes[0].Descriptor()
-}
-
-func (HarmTest) Type() protoreflect.EnumType {
-	return &file_ebb_v1_status_proto_enumTypes[0]
-}
-
-func (x HarmTest) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use HarmTest.Descriptor instead.
-func (HarmTest) EnumDescriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{0}
-}
-
 // PolicyStatus is the leader's view of the last few seconds. Shares run from 0 to 1.
 type PolicyStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -98,10 +45,6 @@ type PolicyStatus struct {
 	Plans  []*PlanStatus `protobuf:"bytes,11,rep,name=plans,proto3" json:"plans,omitempty"`
 	// The share of requests that ended for each reason.
 	Reasons map[string]float64 `protobuf:"bytes,12,rep,name=reasons,proto3" json:"reasons,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
-	// The least share of the pools that were cut for harm to baseline, as clients see it; 1 if none was.
-	GuardLimit float64 `protobuf:"fixed64,13,opt,name=guard_limit,json=guardLimit,proto3" json:"guard_limit,omitempty"`
-	// Baseline's time at clients with extra work over its time in quiet periods; 0 if not known.
-	Slowdown float64 `protobuf:"fixed64,14,opt,name=slowdown,proto3" json:"slowdown,omitempty"`
 	// The share of reserved cores' time that hypervisors have lately taken.
 	Stolen float64 `protobuf:"fixed64,15,opt,name=stolen,proto3" json:"stolen,omitempty"`
 	// Sentences on names that match nothing, and on values that cannot be measured.
@@ -239,20 +182,6 @@ func (x *PolicyStatus) GetReasons() map[string]float64 {
 		return x.Reasons
 	}
 	return nil
-}
-
-func (x *PolicyStatus) GetGuardLimit() float64 {
-	if x != nil {
-		return x.GuardLimit
-	}
-	return 0
-}
-
-func (x *PolicyStatus) GetSlowdown() float64 {
-	if x != nil {
-		return x.Slowdown
-	}
-	return 0
 }
 
 func (x *PolicyStatus) GetStolen() float64 {
@@ -398,8 +327,6 @@ type ResourceStatus struct {
 	// Baseline's p99 at the pool's gates with and without extra work. Pools only, and 0 until known.
 	ActiveP99Ms float64 `protobuf:"fixed64,12,opt,name=active_p99_ms,json=activeP99Ms,proto3" json:"active_p99_ms,omitempty"`
 	QuietP99Ms  float64 `protobuf:"fixed64,13,opt,name=quiet_p99_ms,json=quietP99Ms,proto3" json:"quiet_p99_ms,omitempty"`
-	// The share was cut for harm to baseline lately.
-	Harmed bool `protobuf:"varint,14,opt,name=harmed,proto3" json:"harmed,omitempty"`
 	// No gate has reported lately, so baseline_use and extra_use mean nothing.
 	UseUnknown bool `protobuf:"varint,15,opt,name=use_unknown,json=useUnknown,proto3" json:"use_unknown,omitempty"`
 	// The pool is the front ends' own CPU, and has no gates.
@@ -527,13 +454,6 @@ func (x *ResourceStatus) GetQuietP99Ms() float64 {
 		return x.QuietP99Ms
 	}
 	return 0
-}
-
-func (x *ResourceStatus) GetHarmed() bool {
-	if x != nil {
-		return x.Harmed
-	}
-	return false
 }
 
 func (x *ResourceStatus) GetUseUnknown() bool {
@@ -1637,18 +1557,12 @@ type PolicyState struct {
 	// Each endpoint's calmest recent window.
 	Tails []*SavedTail `protobuf:"bytes,8,rep,name=tails,proto3" json:"tails,omitempty"`
 	// The configured versions, and then earlier ones, the latest first.
-	Plans []*SavedPlan `protobuf:"bytes,9,rep,name=plans,proto3" json:"plans,omitempty"`
-	// Limits on every pool's share, or 0. They are read, and no longer written.
-	GuardLimit  float64            `protobuf:"fixed64,10,opt,name=guard_limit,json=guardLimit,proto3" json:"guard_limit,omitempty"`
-	StolenLimit float64            `protobuf:"fixed64,11,opt,name=stolen_limit,json=stolenLimit,proto3" json:"stolen_limit,omitempty"`
+	Plans       []*SavedPlan       `protobuf:"bytes,9,rep,name=plans,proto3" json:"plans,omitempty"`
 	Withdrawals []*SavedWithdrawal `protobuf:"bytes,13,rep,name=withdrawals,proto3" json:"withdrawals,omitempty"`
 	// Segments have been decided together, for want of room.
 	Crowded bool `protobuf:"varint,14,opt,name=crowded,proto3" json:"crowded,omitempty"`
-	// A round of quiet periods is due, or has not ended.
-	RoundOwed bool `protobuf:"varint,15,opt,name=round_owed,json=roundOwed,proto3" json:"round_owed,omitempty"`
 	// The leader's cuts, and what it takes as usual for each endpoint.
 	Governor *SavedScope `protobuf:"bytes,18,opt,name=governor,proto3" json:"governor,omitempty"`
-	Levels   []*TrialCut `protobuf:"bytes,80,rep,name=levels,proto3" json:"levels,omitempty"`
 	// The epoch of the leader that made all the above.
 	Epoch uint64 `protobuf:"varint,20,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Lapsed slices of caps have gone to other gates only if granted before this.
@@ -1759,20 +1673,6 @@ func (x *PolicyState) GetPlans() []*SavedPlan {
 	return nil
 }
 
-func (x *PolicyState) GetGuardLimit() float64 {
-	if x != nil {
-		return x.GuardLimit
-	}
-	return 0
-}
-
-func (x *PolicyState) GetStolenLimit() float64 {
-	if x != nil {
-		return x.StolenLimit
-	}
-	return 0
-}
-
 func (x *PolicyState) GetWithdrawals() []*SavedWithdrawal {
 	if x != nil {
 		return x.Withdrawals
@@ -1787,23 +1687,9 @@ func (x *PolicyState) GetCrowded() bool {
 	return false
 }
 
-func (x *PolicyState) GetRoundOwed() bool {
-	if x != nil {
-		return x.RoundOwed
-	}
-	return false
-}
-
 func (x *PolicyState) GetGovernor() *SavedScope {
 	if x != nil {
 		return x.Governor
-	}
-	return nil
-}
-
-func (x *PolicyState) GetLevels() []*TrialCut {
-	if x != nil {
-		return x.Levels
 	}
 	return nil
 }
@@ -2045,8 +1931,6 @@ func (x *GrantVersion) GetSerial() uint64 {
 type SavedPool struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Share float64                `protobuf:"fixed64,2,opt,name=share,proto3" json:"share,omitempty"`
-	CutBy HarmTest               `protobuf:"varint,3,opt,name=cut_by,json=cutBy,proto3,enum=ebb.v1.HarmTest" json:"cut_by,omitempty"`
 	// The part of its gates' time that was not core time, when they last did extra work. Learned costs are in the former.
 	Surplus float64 `protobuf:"fixed64,4,opt,name=surplus,proto3" json:"surplus,omitempty"`
 	// For a store, how long reads took when its windows were last full.
@@ -2092,20 +1976,6 @@ func (x *SavedPool) GetName() string {
 	return ""
 }
 
-func (x *SavedPool) GetShare() float64 {
-	if x != nil {
-		return x.Share
-	}
-	return 0
-}
-
-func (x *SavedPool) GetCutBy() HarmTest {
-	if x != nil {
-		return x.CutBy
-	}
-	return HarmTest_HARM_TEST_NONE
-}
-
 func (x *SavedPool) GetSurplus() float64 {
 	if x != nil {
 		return x.Surplus
@@ -2122,11 +1992,9 @@ func (x *SavedPool) GetFullReadNs() int64 {
 
 // SavedScope is what a governor.Scope hands to its successor.
 type SavedScope struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Cuts    []*SavedCut            `protobuf:"bytes,1,rep,name=cuts,proto3" json:"cuts,omitempty"`
-	Signals []*SavedSignal         `protobuf:"bytes,2,rep,name=signals,proto3" json:"signals,omitempty"`
-	// Only a leader saves these.
-	Verdicts      []*SavedVerdict `protobuf:"bytes,3,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cuts          []*SavedCut            `protobuf:"bytes,1,rep,name=cuts,proto3" json:"cuts,omitempty"`
+	Signals       []*SavedSignal         `protobuf:"bytes,2,rep,name=signals,proto3" json:"signals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2175,232 +2043,6 @@ func (x *SavedScope) GetSignals() []*SavedSignal {
 	return nil
 }
 
-func (x *SavedScope) GetVerdicts() []*SavedVerdict {
-	if x != nil {
-		return x.Verdicts
-	}
-	return nil
-}
-
-// SavedVerdict is the evidence that an endpoint's plans slowed it as they grew. Its fields are those of the governor's response.
-type SavedVerdict struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Endpoint string                 `protobuf:"bytes,1,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
-	Doses    []*SavedDose           `protobuf:"bytes,2,rep,name=doses,proto3" json:"doses,omitempty"`
-	// The terms of the fit, and their covariance row by row.
-	Mean       []float64 `protobuf:"fixed64,3,rep,packed,name=mean,proto3" json:"mean,omitempty"`
-	Covariance []float64 `protobuf:"fixed64,4,rep,packed,name=covariance,proto3" json:"covariance,omitempty"`
-	Noise      float64   `protobuf:"fixed64,5,opt,name=noise,proto3" json:"noise,omitempty"`
-	Wander     float64   `protobuf:"fixed64,6,opt,name=wander,proto3" json:"wander,omitempty"`
-	Load       float64   `protobuf:"fixed64,7,opt,name=load,proto3" json:"load,omitempty"`
-	// The count, sum, sum of squares and seconds of the latest latencies.
-	Latest        []float64 `protobuf:"fixed64,8,rep,packed,name=latest,proto3" json:"latest,omitempty"`
-	SlowNs        int64     `protobuf:"varint,9,opt,name=slow_ns,json=slowNs,proto3" json:"slow_ns,omitempty"`
-	StoodNs       int64     `protobuf:"varint,10,opt,name=stood_ns,json=stoodNs,proto3" json:"stood_ns,omitempty"`
-	Harms         bool      `protobuf:"varint,11,opt,name=harms,proto3" json:"harms,omitempty"`
-	Seconded      bool      `protobuf:"varint,12,opt,name=seconded,proto3" json:"seconded,omitempty"`
-	Served        uint32    `protobuf:"varint,13,opt,name=served,proto3" json:"served,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SavedVerdict) Reset() {
-	*x = SavedVerdict{}
-	mi := &file_ebb_v1_status_proto_msgTypes[22]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SavedVerdict) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SavedVerdict) ProtoMessage() {}
-
-func (x *SavedVerdict) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[22]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SavedVerdict.ProtoReflect.Descriptor instead.
-func (*SavedVerdict) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{22}
-}
-
-func (x *SavedVerdict) GetEndpoint() string {
-	if x != nil {
-		return x.Endpoint
-	}
-	return ""
-}
-
-func (x *SavedVerdict) GetDoses() []*SavedDose {
-	if x != nil {
-		return x.Doses
-	}
-	return nil
-}
-
-func (x *SavedVerdict) GetMean() []float64 {
-	if x != nil {
-		return x.Mean
-	}
-	return nil
-}
-
-func (x *SavedVerdict) GetCovariance() []float64 {
-	if x != nil {
-		return x.Covariance
-	}
-	return nil
-}
-
-func (x *SavedVerdict) GetNoise() float64 {
-	if x != nil {
-		return x.Noise
-	}
-	return 0
-}
-
-func (x *SavedVerdict) GetWander() float64 {
-	if x != nil {
-		return x.Wander
-	}
-	return 0
-}
-
-func (x *SavedVerdict) GetLoad() float64 {
-	if x != nil {
-		return x.Load
-	}
-	return 0
-}
-
-func (x *SavedVerdict) GetLatest() []float64 {
-	if x != nil {
-		return x.Latest
-	}
-	return nil
-}
-
-func (x *SavedVerdict) GetSlowNs() int64 {
-	if x != nil {
-		return x.SlowNs
-	}
-	return 0
-}
-
-func (x *SavedVerdict) GetStoodNs() int64 {
-	if x != nil {
-		return x.StoodNs
-	}
-	return 0
-}
-
-func (x *SavedVerdict) GetHarms() bool {
-	if x != nil {
-		return x.Harms
-	}
-	return false
-}
-
-func (x *SavedVerdict) GetSeconded() bool {
-	if x != nil {
-		return x.Seconded
-	}
-	return false
-}
-
-func (x *SavedVerdict) GetServed() uint32 {
-	if x != nil {
-		return x.Served
-	}
-	return 0
-}
-
-type SavedDose struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Plan          string                 `protobuf:"bytes,1,opt,name=plan,proto3" json:"plan,omitempty"`
-	Latest        float64                `protobuf:"fixed64,2,opt,name=latest,proto3" json:"latest,omitempty"`
-	Usual         float64                `protobuf:"fixed64,3,opt,name=usual,proto3" json:"usual,omitempty"`
-	Peak          float64                `protobuf:"fixed64,4,opt,name=peak,proto3" json:"peak,omitempty"`
-	Before        float64                `protobuf:"fixed64,5,opt,name=before,proto3" json:"before,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SavedDose) Reset() {
-	*x = SavedDose{}
-	mi := &file_ebb_v1_status_proto_msgTypes[23]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SavedDose) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SavedDose) ProtoMessage() {}
-
-func (x *SavedDose) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[23]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SavedDose.ProtoReflect.Descriptor instead.
-func (*SavedDose) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{23}
-}
-
-func (x *SavedDose) GetPlan() string {
-	if x != nil {
-		return x.Plan
-	}
-	return ""
-}
-
-func (x *SavedDose) GetLatest() float64 {
-	if x != nil {
-		return x.Latest
-	}
-	return 0
-}
-
-func (x *SavedDose) GetUsual() float64 {
-	if x != nil {
-		return x.Usual
-	}
-	return 0
-}
-
-func (x *SavedDose) GetPeak() float64 {
-	if x != nil {
-		return x.Peak
-	}
-	return 0
-}
-
-func (x *SavedDose) GetBefore() float64 {
-	if x != nil {
-		return x.Before
-	}
-	return 0
-}
-
 // SavedCell is what a dispatcher hands to its successor, through its clients.
 type SavedCell struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2414,7 +2056,7 @@ type SavedCell struct {
 
 func (x *SavedCell) Reset() {
 	*x = SavedCell{}
-	mi := &file_ebb_v1_status_proto_msgTypes[24]
+	mi := &file_ebb_v1_status_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2426,7 +2068,7 @@ func (x *SavedCell) String() string {
 func (*SavedCell) ProtoMessage() {}
 
 func (x *SavedCell) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[24]
+	mi := &file_ebb_v1_status_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2439,7 +2081,7 @@ func (x *SavedCell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedCell.ProtoReflect.Descriptor instead.
 func (*SavedCell) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{24}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SavedCell) GetName() string {
@@ -2486,7 +2128,7 @@ type SavedSignal struct {
 
 func (x *SavedSignal) Reset() {
 	*x = SavedSignal{}
-	mi := &file_ebb_v1_status_proto_msgTypes[25]
+	mi := &file_ebb_v1_status_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2498,7 +2140,7 @@ func (x *SavedSignal) String() string {
 func (*SavedSignal) ProtoMessage() {}
 
 func (x *SavedSignal) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[25]
+	mi := &file_ebb_v1_status_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2511,7 +2153,7 @@ func (x *SavedSignal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedSignal.ProtoReflect.Descriptor instead.
 func (*SavedSignal) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{25}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SavedSignal) GetEndpoint() string {
@@ -2571,7 +2213,7 @@ type SavedTail struct {
 
 func (x *SavedTail) Reset() {
 	*x = SavedTail{}
-	mi := &file_ebb_v1_status_proto_msgTypes[26]
+	mi := &file_ebb_v1_status_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2583,7 +2225,7 @@ func (x *SavedTail) String() string {
 func (*SavedTail) ProtoMessage() {}
 
 func (x *SavedTail) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[26]
+	mi := &file_ebb_v1_status_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2596,7 +2238,7 @@ func (x *SavedTail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedTail.ProtoReflect.Descriptor instead.
 func (*SavedTail) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{26}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SavedTail) GetEndpoint() string {
@@ -2649,18 +2291,10 @@ type SavedPlan struct {
 	DeliveredSeconds float64                `protobuf:"fixed64,4,opt,name=delivered_seconds,json=deliveredSeconds,proto3" json:"delivered_seconds,omitempty"`
 	Cost             float64                `protobuf:"fixed64,5,opt,name=cost,proto3" json:"cost,omitempty"`
 	EnhancedReplies  *uint64                `protobuf:"varint,6,opt,name=enhanced_replies,json=enhancedReplies,proto3,oneof" json:"enhanced_replies,omitempty"`
-	// How many attempts a second have been shown not to slow baseline.
-	HarmlessAttempts *float64 `protobuf:"fixed64,15,opt,name=harmless_attempts,json=harmlessAttempts,proto3,oneof" json:"harmless_attempts,omitempty"`
-	// How many of those really ran.
-	HarmlessRuns *float64 `protobuf:"fixed64,16,opt,name=harmless_runs,json=harmlessRuns,proto3,oneof" json:"harmless_runs,omitempty"`
-	// How many runs a second the front ends have been tested under.
-	TestedRuns float64 `protobuf:"fixed64,17,opt,name=tested_runs,json=testedRuns,proto3" json:"tested_runs,omitempty"`
-	// The most attempts a second since baselines failed, or 0. It is read, and no longer written.
-	Bound float64 `protobuf:"fixed64,19,opt,name=bound,proto3" json:"bound,omitempty"`
 	// The parts of the totals above that came from other clusters.
 	Imported []*PlanCost `protobuf:"bytes,30,rep,name=imported,proto3" json:"imported,omitempty"`
-	// Present if the plan has given up growth that it has yet to regain.
-	Retreat *SavedRetreat `protobuf:"bytes,31,opt,name=retreat,proto3" json:"retreat,omitempty"`
+	// Absent until the version has run.
+	Level *TrialCut `protobuf:"bytes,80,opt,name=level,proto3" json:"level,omitempty"`
 	// The version's lasting cuts in cells. While it is not configured, cuts has the leader's.
 	CellCuts []*CutStatus `protobuf:"bytes,32,rep,name=cell_cuts,json=cellCuts,proto3" json:"cell_cuts,omitempty"`
 	Cuts     []*SavedCut  `protobuf:"bytes,33,rep,name=cuts,proto3" json:"cuts,omitempty"`
@@ -2672,7 +2306,7 @@ type SavedPlan struct {
 
 func (x *SavedPlan) Reset() {
 	*x = SavedPlan{}
-	mi := &file_ebb_v1_status_proto_msgTypes[27]
+	mi := &file_ebb_v1_status_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2684,7 +2318,7 @@ func (x *SavedPlan) String() string {
 func (*SavedPlan) ProtoMessage() {}
 
 func (x *SavedPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[27]
+	mi := &file_ebb_v1_status_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2697,7 +2331,7 @@ func (x *SavedPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedPlan.ProtoReflect.Descriptor instead.
 func (*SavedPlan) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{27}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SavedPlan) GetName() string {
@@ -2742,34 +2376,6 @@ func (x *SavedPlan) GetEnhancedReplies() uint64 {
 	return 0
 }
 
-func (x *SavedPlan) GetHarmlessAttempts() float64 {
-	if x != nil && x.HarmlessAttempts != nil {
-		return *x.HarmlessAttempts
-	}
-	return 0
-}
-
-func (x *SavedPlan) GetHarmlessRuns() float64 {
-	if x != nil && x.HarmlessRuns != nil {
-		return *x.HarmlessRuns
-	}
-	return 0
-}
-
-func (x *SavedPlan) GetTestedRuns() float64 {
-	if x != nil {
-		return x.TestedRuns
-	}
-	return 0
-}
-
-func (x *SavedPlan) GetBound() float64 {
-	if x != nil {
-		return x.Bound
-	}
-	return 0
-}
-
 func (x *SavedPlan) GetImported() []*PlanCost {
 	if x != nil {
 		return x.Imported
@@ -2777,9 +2383,9 @@ func (x *SavedPlan) GetImported() []*PlanCost {
 	return nil
 }
 
-func (x *SavedPlan) GetRetreat() *SavedRetreat {
+func (x *SavedPlan) GetLevel() *TrialCut {
 	if x != nil {
-		return x.Retreat
+		return x.Level
 	}
 	return nil
 }
@@ -2817,7 +2423,7 @@ type SavedPoolCost struct {
 
 func (x *SavedPoolCost) Reset() {
 	*x = SavedPoolCost{}
-	mi := &file_ebb_v1_status_proto_msgTypes[28]
+	mi := &file_ebb_v1_status_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2829,7 +2435,7 @@ func (x *SavedPoolCost) String() string {
 func (*SavedPoolCost) ProtoMessage() {}
 
 func (x *SavedPoolCost) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[28]
+	mi := &file_ebb_v1_status_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2842,7 +2448,7 @@ func (x *SavedPoolCost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedPoolCost.ProtoReflect.Descriptor instead.
 func (*SavedPoolCost) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{28}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SavedPoolCost) GetPool() string {
@@ -2866,77 +2472,6 @@ func (x *SavedPoolCost) GetCostPerHour() float64 {
 	return 0
 }
 
-// SavedRetreat is in attempts a second.
-type SavedRetreat struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Allowed float64                `protobuf:"fixed64,1,opt,name=allowed,proto3" json:"allowed,omitempty"`
-	// What was allowed when the plan last stopped growing, and the most that ever was.
-	Settled float64 `protobuf:"fixed64,2,opt,name=settled,proto3" json:"settled,omitempty"`
-	Reached float64 `protobuf:"fixed64,3,opt,name=reached,proto3" json:"reached,omitempty"`
-	// The growth is shown to slow baseline.
-	Harms         bool `protobuf:"varint,4,opt,name=harms,proto3" json:"harms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SavedRetreat) Reset() {
-	*x = SavedRetreat{}
-	mi := &file_ebb_v1_status_proto_msgTypes[29]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SavedRetreat) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SavedRetreat) ProtoMessage() {}
-
-func (x *SavedRetreat) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[29]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SavedRetreat.ProtoReflect.Descriptor instead.
-func (*SavedRetreat) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{29}
-}
-
-func (x *SavedRetreat) GetAllowed() float64 {
-	if x != nil {
-		return x.Allowed
-	}
-	return 0
-}
-
-func (x *SavedRetreat) GetSettled() float64 {
-	if x != nil {
-		return x.Settled
-	}
-	return 0
-}
-
-func (x *SavedRetreat) GetReached() float64 {
-	if x != nil {
-		return x.Reached
-	}
-	return 0
-}
-
-func (x *SavedRetreat) GetHarms() bool {
-	if x != nil {
-		return x.Harms
-	}
-	return false
-}
-
 // PlanCost is what a version of a plan has cost in one cluster.
 type PlanCost struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -2955,7 +2490,7 @@ type PlanCost struct {
 
 func (x *PlanCost) Reset() {
 	*x = PlanCost{}
-	mi := &file_ebb_v1_status_proto_msgTypes[30]
+	mi := &file_ebb_v1_status_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2967,7 +2502,7 @@ func (x *PlanCost) String() string {
 func (*PlanCost) ProtoMessage() {}
 
 func (x *PlanCost) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[30]
+	mi := &file_ebb_v1_status_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2980,7 +2515,7 @@ func (x *PlanCost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanCost.ProtoReflect.Descriptor instead.
 func (*PlanCost) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{30}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PlanCost) GetName() string {
@@ -3056,7 +2591,7 @@ type SavedWithdrawal struct {
 
 func (x *SavedWithdrawal) Reset() {
 	*x = SavedWithdrawal{}
-	mi := &file_ebb_v1_status_proto_msgTypes[31]
+	mi := &file_ebb_v1_status_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3068,7 +2603,7 @@ func (x *SavedWithdrawal) String() string {
 func (*SavedWithdrawal) ProtoMessage() {}
 
 func (x *SavedWithdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[31]
+	mi := &file_ebb_v1_status_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3081,7 +2616,7 @@ func (x *SavedWithdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedWithdrawal.ProtoReflect.Descriptor instead.
 func (*SavedWithdrawal) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{31}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SavedWithdrawal) GetSegment() string {
@@ -3139,7 +2674,7 @@ type BrokenGuardrail struct {
 
 func (x *BrokenGuardrail) Reset() {
 	*x = BrokenGuardrail{}
-	mi := &file_ebb_v1_status_proto_msgTypes[32]
+	mi := &file_ebb_v1_status_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3151,7 +2686,7 @@ func (x *BrokenGuardrail) String() string {
 func (*BrokenGuardrail) ProtoMessage() {}
 
 func (x *BrokenGuardrail) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[32]
+	mi := &file_ebb_v1_status_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3164,7 +2699,7 @@ func (x *BrokenGuardrail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BrokenGuardrail.ProtoReflect.Descriptor instead.
 func (*BrokenGuardrail) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{32}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *BrokenGuardrail) GetOutcome() string {
@@ -3199,7 +2734,7 @@ var File_ebb_v1_status_proto protoreflect.FileDescriptor
 
 const file_ebb_v1_status_proto_rawDesc = "" +
 	"\n" +
-	"\x13ebb/v1/status.proto\x12\x06ebb.v1\x1a\x15ebb/v1/features.proto\x1a\x12ebb/v1/terms.proto\x1a\x12ebb/v1/trial.proto\"\xb7\x06\n" +
+	"\x13ebb/v1/status.proto\x12\x06ebb.v1\x1a\x15ebb/v1/features.proto\x1a\x12ebb/v1/terms.proto\x1a\x12ebb/v1/trial.proto\"\x86\x06\n" +
 	"\fPolicyStatus\x12\x18\n" +
 	"\astopped\x18\x01 \x01(\bR\astopped\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x01R\x05limit\x12\x18\n" +
@@ -3216,17 +2751,14 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\x04caps\x18\n" +
 	" \x03(\v2\x11.ebb.v1.CapStatusR\x04caps\x12(\n" +
 	"\x05plans\x18\v \x03(\v2\x12.ebb.v1.PlanStatusR\x05plans\x12;\n" +
-	"\areasons\x18\f \x03(\v2!.ebb.v1.PolicyStatus.ReasonsEntryR\areasons\x12\x1f\n" +
-	"\vguard_limit\x18\r \x01(\x01R\n" +
-	"guardLimit\x12\x1a\n" +
-	"\bslowdown\x18\x0e \x01(\x01R\bslowdown\x12\x16\n" +
+	"\areasons\x18\f \x03(\v2!.ebb.v1.PolicyStatus.ReasonsEntryR\areasons\x12\x16\n" +
 	"\x06stolen\x18\x0f \x01(\x01R\x06stolen\x12\x14\n" +
 	"\x05notes\x18\x14 \x03(\tR\x05notes\x12%\n" +
 	"\x04cuts\x18\x15 \x03(\v2\x11.ebb.v1.CutStatusR\x04cuts\x12+\n" +
 	"\x06stores\x18\x1e \x03(\v2\x13.ebb.v1.StoreStatusR\x06stores\x1a:\n" +
 	"\fReasonsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01J\x04\b\x10\x10\x11\"\x98\x02\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01J\x04\b\r\x10\x0eJ\x04\b\x0e\x10\x0fJ\x04\b\x10\x10\x11\"\x98\x02\n" +
 	"\x0eEndpointStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
 	"\x0fbaseline_p50_ms\x18\x02 \x01(\x01R\rbaselineP50Ms\x12&\n" +
@@ -3234,7 +2766,7 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\tcutoff_ms\x18\x04 \x01(\x01R\bcutoffMs\x12)\n" +
 	"\x11added_wait_p50_ms\x18\x05 \x01(\x01R\x0eaddedWaitP50Ms\x12)\n" +
 	"\x11added_wait_p99_ms\x18\x06 \x01(\x01R\x0eaddedWaitP99Ms\x12/\n" +
-	"\apromise\x18P \x01(\v2\x15.ebb.v1.PromiseStatusR\apromise\"\xc6\x03\n" +
+	"\apromise\x18P \x01(\v2\x15.ebb.v1.PromiseStatusR\apromise\"\xb4\x03\n" +
 	"\x0eResourceStatus\x12\x12\n" +
 	"\x04pool\x18\x01 \x01(\tR\x04pool\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\tR\x05shard\x12$\n" +
@@ -3251,11 +2783,10 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\x06closed\x18\v \x01(\bR\x06closed\x12\"\n" +
 	"\ractive_p99_ms\x18\f \x01(\x01R\vactiveP99Ms\x12 \n" +
 	"\fquiet_p99_ms\x18\r \x01(\x01R\n" +
-	"quietP99Ms\x12\x16\n" +
-	"\x06harmed\x18\x0e \x01(\bR\x06harmed\x12\x1f\n" +
+	"quietP99Ms\x12\x1f\n" +
 	"\vuse_unknown\x18\x0f \x01(\bR\n" +
 	"useUnknown\x12\x14\n" +
-	"\x05local\x18\x14 \x01(\bR\x05local\"\x8c\x02\n" +
+	"\x05local\x18\x14 \x01(\bR\x05localJ\x04\b\x0e\x10\x0f\"\x8c\x02\n" +
 	"\vStoreStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x01R\x05limit\x12\x1b\n" +
@@ -3353,7 +2884,7 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
 	"\x05share\x18\x03 \x01(\x01R\x05share\x12\x16\n" +
-	"\x06detail\x18\x04 \x01(\tR\x06detail\"\xe0\x06\n" +
+	"\x06detail\x18\x04 \x01(\tR\x06detail\"\xe5\x05\n" +
 	"\vPolicyState\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12#\n" +
 	"\x05terms\x18\x02 \x01(\v2\r.ebb.v1.TermsR\x05terms\x12#\n" +
@@ -3363,17 +2894,10 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\vnext_tick_s\x18\x06 \x01(\x01R\tnextTickS\x12'\n" +
 	"\x05pools\x18\a \x03(\v2\x11.ebb.v1.SavedPoolR\x05pools\x12'\n" +
 	"\x05tails\x18\b \x03(\v2\x11.ebb.v1.SavedTailR\x05tails\x12'\n" +
-	"\x05plans\x18\t \x03(\v2\x11.ebb.v1.SavedPlanR\x05plans\x12\x1f\n" +
-	"\vguard_limit\x18\n" +
-	" \x01(\x01R\n" +
-	"guardLimit\x12!\n" +
-	"\fstolen_limit\x18\v \x01(\x01R\vstolenLimit\x129\n" +
+	"\x05plans\x18\t \x03(\v2\x11.ebb.v1.SavedPlanR\x05plans\x129\n" +
 	"\vwithdrawals\x18\r \x03(\v2\x17.ebb.v1.SavedWithdrawalR\vwithdrawals\x12\x18\n" +
-	"\acrowded\x18\x0e \x01(\bR\acrowded\x12\x1d\n" +
-	"\n" +
-	"round_owed\x18\x0f \x01(\bR\troundOwed\x12.\n" +
-	"\bgovernor\x18\x12 \x01(\v2\x12.ebb.v1.SavedScopeR\bgovernor\x12(\n" +
-	"\x06levels\x18P \x03(\v2\x10.ebb.v1.TrialCutR\x06levels\x12\x14\n" +
+	"\acrowded\x18\x0e \x01(\bR\acrowded\x12.\n" +
+	"\bgovernor\x18\x12 \x01(\v2\x12.ebb.v1.SavedScopeR\bgovernor\x12\x14\n" +
 	"\x05epoch\x18\x14 \x01(\x04R\x05epoch\x12.\n" +
 	"\ahorizon\x18\x15 \x01(\v2\x14.ebb.v1.GrantVersionR\ahorizon\x12\x14\n" +
 	"\x05gates\x18\x16 \x03(\x06R\x05gates\x12\x1d\n" +
@@ -3382,7 +2906,8 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\fgate_lives_s\x18+ \x03(\rR\n" +
 	"gateLivesS\x120\n" +
 	"\bservices\x18( \x03(\v2\x14.ebb.v1.SavedServiceR\bservices\x12+\n" +
-	"\x11lists_withdrawals\x18) \x01(\bR\x10listsWithdrawalsJ\x04\b\f\x10\rJ\x04\b\x10\x10\x11J\x04\b\x11\x10\x12J\x04\b,\x10-\"\x81\x02\n" +
+	"\x11lists_withdrawals\x18) \x01(\bR\x10listsWithdrawalsJ\x04\b\n" +
+	"\x10\vJ\x04\b\v\x10\fJ\x04\b\f\x10\rJ\x04\b\x0f\x10\x10J\x04\b\x10\x10\x11J\x04\b\x11\x10\x12J\x04\b,\x10-\"\x81\x02\n" +
 	"\n" +
 	"Belongings\x12'\n" +
 	"\x05plans\x18\x01 \x03(\v2\x11.ebb.v1.SavedPlanR\x05plans\x129\n" +
@@ -3395,42 +2920,16 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\x05state\x18\x02 \x01(\v2\x13.ebb.v1.PolicyStateR\x05state\"<\n" +
 	"\fGrantVersion\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
-	"\x06serial\x18\x02 \x01(\x04R\x06serial\"\x9a\x01\n" +
+	"\x06serial\x18\x02 \x01(\x04R\x06serial\"g\n" +
 	"\tSavedPool\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05share\x18\x02 \x01(\x01R\x05share\x12'\n" +
-	"\x06cut_by\x18\x03 \x01(\x0e2\x10.ebb.v1.HarmTestR\x05cutBy\x12\x18\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\asurplus\x18\x04 \x01(\x01R\asurplus\x12 \n" +
 	"\ffull_read_ns\x18\x05 \x01(\x03R\n" +
-	"fullReadNs\"\x93\x01\n" +
+	"fullReadNsJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"g\n" +
 	"\n" +
 	"SavedScope\x12$\n" +
 	"\x04cuts\x18\x01 \x03(\v2\x10.ebb.v1.SavedCutR\x04cuts\x12-\n" +
-	"\asignals\x18\x02 \x03(\v2\x13.ebb.v1.SavedSignalR\asignals\x120\n" +
-	"\bverdicts\x18\x03 \x03(\v2\x14.ebb.v1.SavedVerdictR\bverdicts\"\xdf\x02\n" +
-	"\fSavedVerdict\x12\x1a\n" +
-	"\bendpoint\x18\x01 \x01(\tR\bendpoint\x12'\n" +
-	"\x05doses\x18\x02 \x03(\v2\x11.ebb.v1.SavedDoseR\x05doses\x12\x12\n" +
-	"\x04mean\x18\x03 \x03(\x01R\x04mean\x12\x1e\n" +
-	"\n" +
-	"covariance\x18\x04 \x03(\x01R\n" +
-	"covariance\x12\x14\n" +
-	"\x05noise\x18\x05 \x01(\x01R\x05noise\x12\x16\n" +
-	"\x06wander\x18\x06 \x01(\x01R\x06wander\x12\x12\n" +
-	"\x04load\x18\a \x01(\x01R\x04load\x12\x16\n" +
-	"\x06latest\x18\b \x03(\x01R\x06latest\x12\x17\n" +
-	"\aslow_ns\x18\t \x01(\x03R\x06slowNs\x12\x19\n" +
-	"\bstood_ns\x18\n" +
-	" \x01(\x03R\astoodNs\x12\x14\n" +
-	"\x05harms\x18\v \x01(\bR\x05harms\x12\x1a\n" +
-	"\bseconded\x18\f \x01(\bR\bseconded\x12\x16\n" +
-	"\x06served\x18\r \x01(\rR\x06served\"y\n" +
-	"\tSavedDose\x12\x12\n" +
-	"\x04plan\x18\x01 \x01(\tR\x04plan\x12\x16\n" +
-	"\x06latest\x18\x02 \x01(\x01R\x06latest\x12\x14\n" +
-	"\x05usual\x18\x03 \x01(\x01R\x05usual\x12\x12\n" +
-	"\x04peak\x18\x04 \x01(\x01R\x04peak\x12\x16\n" +
-	"\x06before\x18\x05 \x01(\x01R\x06before\"\xa1\x01\n" +
+	"\asignals\x18\x02 \x03(\v2\x13.ebb.v1.SavedSignalR\asignalsJ\x04\b\x03\x10\x04\"\xa1\x01\n" +
 	"\tSavedCell\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
 	"\x05scope\x18\x02 \x01(\v2\x12.ebb.v1.SavedScopeR\x05scope\x12,\n" +
@@ -3449,7 +2948,7 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\x06age_ms\x18\x03 \x01(\x03R\x05ageMs\x12\x15\n" +
 	"\x06p50_us\x18\x04 \x01(\x03R\x05p50Us\x12\x17\n" +
 	"\abody_us\x18\x05 \x01(\x03R\x06bodyUs\x12\x18\n" +
-	"\aunknown\x18\x06 \x01(\x01R\aunknownJ\x04\b\a\x10\b\"\x8b\x05\n" +
+	"\aunknown\x18\x06 \x01(\x01R\aunknownJ\x04\b\a\x10\b\"\xce\x03\n" +
 	"\tSavedPlan\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12\x1f\n" +
@@ -3457,30 +2956,18 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"cpuSeconds\x12+\n" +
 	"\x11delivered_seconds\x18\x04 \x01(\x01R\x10deliveredSeconds\x12\x12\n" +
 	"\x04cost\x18\x05 \x01(\x01R\x04cost\x12.\n" +
-	"\x10enhanced_replies\x18\x06 \x01(\x04H\x00R\x0fenhancedReplies\x88\x01\x01\x120\n" +
-	"\x11harmless_attempts\x18\x0f \x01(\x01H\x01R\x10harmlessAttempts\x88\x01\x01\x12(\n" +
-	"\rharmless_runs\x18\x10 \x01(\x01H\x02R\fharmlessRuns\x88\x01\x01\x12\x1f\n" +
-	"\vtested_runs\x18\x11 \x01(\x01R\n" +
-	"testedRuns\x12\x14\n" +
-	"\x05bound\x18\x13 \x01(\x01R\x05bound\x12,\n" +
-	"\bimported\x18\x1e \x03(\v2\x10.ebb.v1.PlanCostR\bimported\x12.\n" +
-	"\aretreat\x18\x1f \x01(\v2\x14.ebb.v1.SavedRetreatR\aretreat\x12.\n" +
+	"\x10enhanced_replies\x18\x06 \x01(\x04H\x00R\x0fenhancedReplies\x88\x01\x01\x12,\n" +
+	"\bimported\x18\x1e \x03(\v2\x10.ebb.v1.PlanCostR\bimported\x12&\n" +
+	"\x05level\x18P \x01(\v2\x10.ebb.v1.TrialCutR\x05level\x12.\n" +
 	"\tcell_cuts\x18  \x03(\v2\x11.ebb.v1.CutStatusR\bcellCuts\x12$\n" +
 	"\x04cuts\x18! \x03(\v2\x10.ebb.v1.SavedCutR\x04cuts\x124\n" +
 	"\n" +
 	"pool_costs\x18( \x03(\v2\x15.ebb.v1.SavedPoolCostR\tpoolCostsB\x13\n" +
-	"\x11_enhanced_repliesB\x14\n" +
-	"\x12_harmless_attemptsB\x10\n" +
-	"\x0e_harmless_runsJ\x04\b\x12\x10\x13\"d\n" +
+	"\x11_enhanced_repliesJ\x04\b\x0f\x10\x14J\x04\b\x1f\x10 \"d\n" +
 	"\rSavedPoolCost\x12\x12\n" +
 	"\x04pool\x18\x01 \x01(\tR\x04pool\x12\x1b\n" +
 	"\tcpu_hours\x18\x02 \x01(\x01R\bcpuHours\x12\"\n" +
-	"\rcost_per_hour\x18\x03 \x01(\x01R\vcostPerHour\"r\n" +
-	"\fSavedRetreat\x12\x18\n" +
-	"\aallowed\x18\x01 \x01(\x01R\aallowed\x12\x18\n" +
-	"\asettled\x18\x02 \x01(\x01R\asettled\x12\x18\n" +
-	"\areached\x18\x03 \x01(\x01R\areached\x12\x14\n" +
-	"\x05harms\x18\x04 \x01(\bR\x05harms\"\xad\x02\n" +
+	"\rcost_per_hour\x18\x03 \x01(\x01R\vcostPerHour\"\xad\x02\n" +
 	"\bPlanCost\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12\x1f\n" +
@@ -3508,12 +2995,7 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\x0etolerated_loss\x18\x02 \x01(\x01R\rtoleratedLoss\x12 \n" +
 	"\vprovisional\x18\x03 \x01(\bR\vprovisional\x12\x1d\n" +
 	"\n" +
-	"to_seconds\x18\x04 \x01(\x01R\ttoSeconds*h\n" +
-	"\bHarmTest\x12\x12\n" +
-	"\x0eHARM_TEST_NONE\x10\x00\x12\x13\n" +
-	"\x0fHARM_TEST_GATES\x10\x01\x12\x18\n" +
-	"\x14HARM_TEST_FRONT_ENDS\x10\x02\x12\x19\n" +
-	"\x15HARM_TEST_STOLEN_TIME\x10\x03B/Z-github.com/lanternfeed/ebb/proto/ebb/v1;ebbv1b\x06proto3"
+	"to_seconds\x18\x04 \x01(\x01R\ttoSecondsB/Z-github.com/lanternfeed/ebb/proto/ebb/v1;ebbv1b\x06proto3"
 
 var (
 	file_ebb_v1_status_proto_rawDescOnce sync.Once
@@ -3527,110 +3009,101 @@ func file_ebb_v1_status_proto_rawDescGZIP() []byte {
 	return file_ebb_v1_status_proto_rawDescData
 }
 
-var file_ebb_v1_status_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ebb_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_ebb_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_ebb_v1_status_proto_goTypes = []any{
-	(HarmTest)(0),           // 0: ebb.v1.HarmTest
-	(*PolicyStatus)(nil),    // 1: ebb.v1.PolicyStatus
-	(*EndpointStatus)(nil),  // 2: ebb.v1.EndpointStatus
-	(*ResourceStatus)(nil),  // 3: ebb.v1.ResourceStatus
-	(*StoreStatus)(nil),     // 4: ebb.v1.StoreStatus
-	(*CapStatus)(nil),       // 5: ebb.v1.CapStatus
-	(*ZonePoolStatus)(nil),  // 6: ebb.v1.ZonePoolStatus
-	(*Advice)(nil),          // 7: ebb.v1.Advice
-	(*ValuePoint)(nil),      // 8: ebb.v1.ValuePoint
-	(*AdviceList)(nil),      // 9: ebb.v1.AdviceList
-	(*PlanStatus)(nil),      // 10: ebb.v1.PlanStatus
-	(*TroubleStatus)(nil),   // 11: ebb.v1.TroubleStatus
-	(*StageStatus)(nil),     // 12: ebb.v1.StageStatus
-	(*SegmentStatus)(nil),   // 13: ebb.v1.SegmentStatus
-	(*Explanation)(nil),     // 14: ebb.v1.Explanation
-	(*ZoneExplanation)(nil), // 15: ebb.v1.ZoneExplanation
-	(*Constraint)(nil),      // 16: ebb.v1.Constraint
-	(*PolicyState)(nil),     // 17: ebb.v1.PolicyState
-	(*Belongings)(nil),      // 18: ebb.v1.Belongings
-	(*SavedService)(nil),    // 19: ebb.v1.SavedService
-	(*GrantVersion)(nil),    // 20: ebb.v1.GrantVersion
-	(*SavedPool)(nil),       // 21: ebb.v1.SavedPool
-	(*SavedScope)(nil),      // 22: ebb.v1.SavedScope
-	(*SavedVerdict)(nil),    // 23: ebb.v1.SavedVerdict
-	(*SavedDose)(nil),       // 24: ebb.v1.SavedDose
-	(*SavedCell)(nil),       // 25: ebb.v1.SavedCell
-	(*SavedSignal)(nil),     // 26: ebb.v1.SavedSignal
-	(*SavedTail)(nil),       // 27: ebb.v1.SavedTail
-	(*SavedPlan)(nil),       // 28: ebb.v1.SavedPlan
-	(*SavedPoolCost)(nil),   // 29: ebb.v1.SavedPoolCost
-	(*SavedRetreat)(nil),    // 30: ebb.v1.SavedRetreat
-	(*PlanCost)(nil),        // 31: ebb.v1.PlanCost
-	(*SavedWithdrawal)(nil), // 32: ebb.v1.SavedWithdrawal
-	(*BrokenGuardrail)(nil), // 33: ebb.v1.BrokenGuardrail
-	nil,                     // 34: ebb.v1.PolicyStatus.ReasonsEntry
-	(*CutStatus)(nil),       // 35: ebb.v1.CutStatus
-	(*PromiseStatus)(nil),   // 36: ebb.v1.PromiseStatus
-	(PlanMode)(0),           // 37: ebb.v1.PlanMode
-	(*ValueTerms)(nil),      // 38: ebb.v1.ValueTerms
-	(*Terms)(nil),           // 39: ebb.v1.Terms
-	(*TrialCut)(nil),        // 40: ebb.v1.TrialCut
-	(*FeatureTerms)(nil),    // 41: ebb.v1.FeatureTerms
-	(*SavedCut)(nil),        // 42: ebb.v1.SavedCut
-	(*CellCutoff)(nil),      // 43: ebb.v1.CellCutoff
+	(*PolicyStatus)(nil),    // 0: ebb.v1.PolicyStatus
+	(*EndpointStatus)(nil),  // 1: ebb.v1.EndpointStatus
+	(*ResourceStatus)(nil),  // 2: ebb.v1.ResourceStatus
+	(*StoreStatus)(nil),     // 3: ebb.v1.StoreStatus
+	(*CapStatus)(nil),       // 4: ebb.v1.CapStatus
+	(*ZonePoolStatus)(nil),  // 5: ebb.v1.ZonePoolStatus
+	(*Advice)(nil),          // 6: ebb.v1.Advice
+	(*ValuePoint)(nil),      // 7: ebb.v1.ValuePoint
+	(*AdviceList)(nil),      // 8: ebb.v1.AdviceList
+	(*PlanStatus)(nil),      // 9: ebb.v1.PlanStatus
+	(*TroubleStatus)(nil),   // 10: ebb.v1.TroubleStatus
+	(*StageStatus)(nil),     // 11: ebb.v1.StageStatus
+	(*SegmentStatus)(nil),   // 12: ebb.v1.SegmentStatus
+	(*Explanation)(nil),     // 13: ebb.v1.Explanation
+	(*ZoneExplanation)(nil), // 14: ebb.v1.ZoneExplanation
+	(*Constraint)(nil),      // 15: ebb.v1.Constraint
+	(*PolicyState)(nil),     // 16: ebb.v1.PolicyState
+	(*Belongings)(nil),      // 17: ebb.v1.Belongings
+	(*SavedService)(nil),    // 18: ebb.v1.SavedService
+	(*GrantVersion)(nil),    // 19: ebb.v1.GrantVersion
+	(*SavedPool)(nil),       // 20: ebb.v1.SavedPool
+	(*SavedScope)(nil),      // 21: ebb.v1.SavedScope
+	(*SavedCell)(nil),       // 22: ebb.v1.SavedCell
+	(*SavedSignal)(nil),     // 23: ebb.v1.SavedSignal
+	(*SavedTail)(nil),       // 24: ebb.v1.SavedTail
+	(*SavedPlan)(nil),       // 25: ebb.v1.SavedPlan
+	(*SavedPoolCost)(nil),   // 26: ebb.v1.SavedPoolCost
+	(*PlanCost)(nil),        // 27: ebb.v1.PlanCost
+	(*SavedWithdrawal)(nil), // 28: ebb.v1.SavedWithdrawal
+	(*BrokenGuardrail)(nil), // 29: ebb.v1.BrokenGuardrail
+	nil,                     // 30: ebb.v1.PolicyStatus.ReasonsEntry
+	(*CutStatus)(nil),       // 31: ebb.v1.CutStatus
+	(*PromiseStatus)(nil),   // 32: ebb.v1.PromiseStatus
+	(PlanMode)(0),           // 33: ebb.v1.PlanMode
+	(*ValueTerms)(nil),      // 34: ebb.v1.ValueTerms
+	(*Terms)(nil),           // 35: ebb.v1.Terms
+	(*FeatureTerms)(nil),    // 36: ebb.v1.FeatureTerms
+	(*SavedCut)(nil),        // 37: ebb.v1.SavedCut
+	(*CellCutoff)(nil),      // 38: ebb.v1.CellCutoff
+	(*TrialCut)(nil),        // 39: ebb.v1.TrialCut
 }
 var file_ebb_v1_status_proto_depIdxs = []int32{
-	2,  // 0: ebb.v1.PolicyStatus.endpoints:type_name -> ebb.v1.EndpointStatus
-	3,  // 1: ebb.v1.PolicyStatus.resources:type_name -> ebb.v1.ResourceStatus
-	6,  // 2: ebb.v1.PolicyStatus.zone_pools:type_name -> ebb.v1.ZonePoolStatus
-	7,  // 3: ebb.v1.PolicyStatus.advice:type_name -> ebb.v1.Advice
-	5,  // 4: ebb.v1.PolicyStatus.caps:type_name -> ebb.v1.CapStatus
-	10, // 5: ebb.v1.PolicyStatus.plans:type_name -> ebb.v1.PlanStatus
-	34, // 6: ebb.v1.PolicyStatus.reasons:type_name -> ebb.v1.PolicyStatus.ReasonsEntry
-	35, // 7: ebb.v1.PolicyStatus.cuts:type_name -> ebb.v1.CutStatus
-	4,  // 8: ebb.v1.PolicyStatus.stores:type_name -> ebb.v1.StoreStatus
-	36, // 9: ebb.v1.EndpointStatus.promise:type_name -> ebb.v1.PromiseStatus
-	8,  // 10: ebb.v1.Advice.curve:type_name -> ebb.v1.ValuePoint
-	7,  // 11: ebb.v1.AdviceList.advice:type_name -> ebb.v1.Advice
-	37, // 12: ebb.v1.PlanStatus.mode:type_name -> ebb.v1.PlanMode
-	12, // 13: ebb.v1.PlanStatus.stages:type_name -> ebb.v1.StageStatus
-	13, // 14: ebb.v1.PlanStatus.segments:type_name -> ebb.v1.SegmentStatus
-	11, // 15: ebb.v1.PlanStatus.troubles:type_name -> ebb.v1.TroubleStatus
-	38, // 16: ebb.v1.SegmentStatus.value:type_name -> ebb.v1.ValueTerms
-	16, // 17: ebb.v1.Explanation.constraints:type_name -> ebb.v1.Constraint
-	15, // 18: ebb.v1.Explanation.zones:type_name -> ebb.v1.ZoneExplanation
-	16, // 19: ebb.v1.ZoneExplanation.constraint:type_name -> ebb.v1.Constraint
-	39, // 20: ebb.v1.PolicyState.terms:type_name -> ebb.v1.Terms
-	21, // 21: ebb.v1.PolicyState.pools:type_name -> ebb.v1.SavedPool
-	27, // 22: ebb.v1.PolicyState.tails:type_name -> ebb.v1.SavedTail
-	28, // 23: ebb.v1.PolicyState.plans:type_name -> ebb.v1.SavedPlan
-	32, // 24: ebb.v1.PolicyState.withdrawals:type_name -> ebb.v1.SavedWithdrawal
-	22, // 25: ebb.v1.PolicyState.governor:type_name -> ebb.v1.SavedScope
-	40, // 26: ebb.v1.PolicyState.levels:type_name -> ebb.v1.TrialCut
-	20, // 27: ebb.v1.PolicyState.horizon:type_name -> ebb.v1.GrantVersion
-	19, // 28: ebb.v1.PolicyState.services:type_name -> ebb.v1.SavedService
-	28, // 29: ebb.v1.Belongings.plans:type_name -> ebb.v1.SavedPlan
-	32, // 30: ebb.v1.Belongings.withdrawals:type_name -> ebb.v1.SavedWithdrawal
-	22, // 31: ebb.v1.Belongings.governor:type_name -> ebb.v1.SavedScope
-	21, // 32: ebb.v1.Belongings.pools:type_name -> ebb.v1.SavedPool
-	41, // 33: ebb.v1.Belongings.features:type_name -> ebb.v1.FeatureTerms
-	17, // 34: ebb.v1.SavedService.state:type_name -> ebb.v1.PolicyState
-	0,  // 35: ebb.v1.SavedPool.cut_by:type_name -> ebb.v1.HarmTest
-	42, // 36: ebb.v1.SavedScope.cuts:type_name -> ebb.v1.SavedCut
-	26, // 37: ebb.v1.SavedScope.signals:type_name -> ebb.v1.SavedSignal
-	23, // 38: ebb.v1.SavedScope.verdicts:type_name -> ebb.v1.SavedVerdict
-	24, // 39: ebb.v1.SavedVerdict.doses:type_name -> ebb.v1.SavedDose
-	22, // 40: ebb.v1.SavedCell.scope:type_name -> ebb.v1.SavedScope
-	43, // 41: ebb.v1.SavedCell.cutoffs:type_name -> ebb.v1.CellCutoff
-	40, // 42: ebb.v1.SavedCell.levels:type_name -> ebb.v1.TrialCut
-	31, // 43: ebb.v1.SavedPlan.imported:type_name -> ebb.v1.PlanCost
-	30, // 44: ebb.v1.SavedPlan.retreat:type_name -> ebb.v1.SavedRetreat
-	35, // 45: ebb.v1.SavedPlan.cell_cuts:type_name -> ebb.v1.CutStatus
-	42, // 46: ebb.v1.SavedPlan.cuts:type_name -> ebb.v1.SavedCut
-	29, // 47: ebb.v1.SavedPlan.pool_costs:type_name -> ebb.v1.SavedPoolCost
-	29, // 48: ebb.v1.PlanCost.pool_costs:type_name -> ebb.v1.SavedPoolCost
-	33, // 49: ebb.v1.SavedWithdrawal.guardrails:type_name -> ebb.v1.BrokenGuardrail
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	1,  // 0: ebb.v1.PolicyStatus.endpoints:type_name -> ebb.v1.EndpointStatus
+	2,  // 1: ebb.v1.PolicyStatus.resources:type_name -> ebb.v1.ResourceStatus
+	5,  // 2: ebb.v1.PolicyStatus.zone_pools:type_name -> ebb.v1.ZonePoolStatus
+	6,  // 3: ebb.v1.PolicyStatus.advice:type_name -> ebb.v1.Advice
+	4,  // 4: ebb.v1.PolicyStatus.caps:type_name -> ebb.v1.CapStatus
+	9,  // 5: ebb.v1.PolicyStatus.plans:type_name -> ebb.v1.PlanStatus
+	30, // 6: ebb.v1.PolicyStatus.reasons:type_name -> ebb.v1.PolicyStatus.ReasonsEntry
+	31, // 7: ebb.v1.PolicyStatus.cuts:type_name -> ebb.v1.CutStatus
+	3,  // 8: ebb.v1.PolicyStatus.stores:type_name -> ebb.v1.StoreStatus
+	32, // 9: ebb.v1.EndpointStatus.promise:type_name -> ebb.v1.PromiseStatus
+	7,  // 10: ebb.v1.Advice.curve:type_name -> ebb.v1.ValuePoint
+	6,  // 11: ebb.v1.AdviceList.advice:type_name -> ebb.v1.Advice
+	33, // 12: ebb.v1.PlanStatus.mode:type_name -> ebb.v1.PlanMode
+	11, // 13: ebb.v1.PlanStatus.stages:type_name -> ebb.v1.StageStatus
+	12, // 14: ebb.v1.PlanStatus.segments:type_name -> ebb.v1.SegmentStatus
+	10, // 15: ebb.v1.PlanStatus.troubles:type_name -> ebb.v1.TroubleStatus
+	34, // 16: ebb.v1.SegmentStatus.value:type_name -> ebb.v1.ValueTerms
+	15, // 17: ebb.v1.Explanation.constraints:type_name -> ebb.v1.Constraint
+	14, // 18: ebb.v1.Explanation.zones:type_name -> ebb.v1.ZoneExplanation
+	15, // 19: ebb.v1.ZoneExplanation.constraint:type_name -> ebb.v1.Constraint
+	35, // 20: ebb.v1.PolicyState.terms:type_name -> ebb.v1.Terms
+	20, // 21: ebb.v1.PolicyState.pools:type_name -> ebb.v1.SavedPool
+	24, // 22: ebb.v1.PolicyState.tails:type_name -> ebb.v1.SavedTail
+	25, // 23: ebb.v1.PolicyState.plans:type_name -> ebb.v1.SavedPlan
+	28, // 24: ebb.v1.PolicyState.withdrawals:type_name -> ebb.v1.SavedWithdrawal
+	21, // 25: ebb.v1.PolicyState.governor:type_name -> ebb.v1.SavedScope
+	19, // 26: ebb.v1.PolicyState.horizon:type_name -> ebb.v1.GrantVersion
+	18, // 27: ebb.v1.PolicyState.services:type_name -> ebb.v1.SavedService
+	25, // 28: ebb.v1.Belongings.plans:type_name -> ebb.v1.SavedPlan
+	28, // 29: ebb.v1.Belongings.withdrawals:type_name -> ebb.v1.SavedWithdrawal
+	21, // 30: ebb.v1.Belongings.governor:type_name -> ebb.v1.SavedScope
+	20, // 31: ebb.v1.Belongings.pools:type_name -> ebb.v1.SavedPool
+	36, // 32: ebb.v1.Belongings.features:type_name -> ebb.v1.FeatureTerms
+	16, // 33: ebb.v1.SavedService.state:type_name -> ebb.v1.PolicyState
+	37, // 34: ebb.v1.SavedScope.cuts:type_name -> ebb.v1.SavedCut
+	23, // 35: ebb.v1.SavedScope.signals:type_name -> ebb.v1.SavedSignal
+	21, // 36: ebb.v1.SavedCell.scope:type_name -> ebb.v1.SavedScope
+	38, // 37: ebb.v1.SavedCell.cutoffs:type_name -> ebb.v1.CellCutoff
+	39, // 38: ebb.v1.SavedCell.levels:type_name -> ebb.v1.TrialCut
+	27, // 39: ebb.v1.SavedPlan.imported:type_name -> ebb.v1.PlanCost
+	39, // 40: ebb.v1.SavedPlan.level:type_name -> ebb.v1.TrialCut
+	31, // 41: ebb.v1.SavedPlan.cell_cuts:type_name -> ebb.v1.CutStatus
+	37, // 42: ebb.v1.SavedPlan.cuts:type_name -> ebb.v1.SavedCut
+	26, // 43: ebb.v1.SavedPlan.pool_costs:type_name -> ebb.v1.SavedPoolCost
+	26, // 44: ebb.v1.PlanCost.pool_costs:type_name -> ebb.v1.SavedPoolCost
+	29, // 45: ebb.v1.SavedWithdrawal.guardrails:type_name -> ebb.v1.BrokenGuardrail
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_status_proto_init() }
@@ -3642,21 +3115,20 @@ func file_ebb_v1_status_proto_init() {
 	file_ebb_v1_terms_proto_init()
 	file_ebb_v1_trial_proto_init()
 	file_ebb_v1_status_proto_msgTypes[9].OneofWrappers = []any{}
+	file_ebb_v1_status_proto_msgTypes[25].OneofWrappers = []any{}
 	file_ebb_v1_status_proto_msgTypes[27].OneofWrappers = []any{}
-	file_ebb_v1_status_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ebb_v1_status_proto_rawDesc), len(file_ebb_v1_status_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   34,
+			NumEnums:      0,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_ebb_v1_status_proto_goTypes,
 		DependencyIndexes: file_ebb_v1_status_proto_depIdxs,
-		EnumInfos:         file_ebb_v1_status_proto_enumTypes,
 		MessageInfos:      file_ebb_v1_status_proto_msgTypes,
 	}.Build()
 	File_ebb_v1_status_proto = out.File

@@ -156,8 +156,6 @@ type Terms struct {
 	SampleRate float64 `protobuf:"fixed64,9,opt,name=sample_rate,json=sampleRate,proto3" json:"sample_rate,omitempty"`
 	// The share of requests that clients describe in their reports.
 	SurveyRate float64 `protobuf:"fixed64,10,opt,name=survey_rate,json=surveyRate,proto3" json:"survey_rate,omitempty"`
-	// The coming times in which no client starts extra work.
-	QuietPeriods []*QuietPeriod `protobuf:"bytes,11,rep,name=quiet_periods,json=quietPeriods,proto3" json:"quiet_periods,omitempty"`
 	// The leader's cuts, which hold in every cell.
 	Cuts []*CutStatus `protobuf:"bytes,12,rep,name=cuts,proto3" json:"cuts,omitempty"`
 	// One for each endpoint whose requests give features.
@@ -279,13 +277,6 @@ func (x *Terms) GetSurveyRate() float64 {
 	return 0
 }
 
-func (x *Terms) GetQuietPeriods() []*QuietPeriod {
-	if x != nil {
-		return x.QuietPeriods
-	}
-	return nil
-}
-
 func (x *Terms) GetCuts() []*CutStatus {
 	if x != nil {
 		return x.Cuts
@@ -341,8 +332,10 @@ type CutStatus struct {
 	// A dispatcher made the cut, so it holds only in the cell, which may be the one with no name.
 	Local bool `protobuf:"varint,9,opt,name=local,proto3" json:"local,omitempty"`
 	// For a lasting cut of a dispatcher's: what a successor needs to go on with it, and the plan's version as in PlanCount.
-	Lasting       *SavedCut `protobuf:"bytes,10,opt,name=lasting,proto3" json:"lasting,omitempty"`
-	Version       string    `protobuf:"bytes,11,opt,name=version,proto3" json:"version,omitempty"`
+	Lasting *SavedCut `protobuf:"bytes,10,opt,name=lasting,proto3" json:"lasting,omitempty"`
+	Version string    `protobuf:"bytes,11,opt,name=version,proto3" json:"version,omitempty"`
+	// The same for a trial's verdict, which holds on every endpoint and has no client_rate.
+	Level         *TrialCut `protobuf:"bytes,80,opt,name=level,proto3" json:"level,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -452,6 +445,13 @@ func (x *CutStatus) GetVersion() string {
 		return x.Version
 	}
 	return ""
+}
+
+func (x *CutStatus) GetLevel() *TrialCut {
+	if x != nil {
+		return x.Level
+	}
+	return nil
 }
 
 type SavedCut struct {
@@ -724,59 +724,6 @@ func (x *CellCutoff) GetWatched() bool {
 	return false
 }
 
-// QuietPeriod is timed by the clock that leases carry, in Unix milliseconds.
-type QuietPeriod struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	StartMs       int64                  `protobuf:"varint,1,opt,name=start_ms,json=startMs,proto3" json:"start_ms,omitempty"`
-	LengthMs      int64                  `protobuf:"varint,2,opt,name=length_ms,json=lengthMs,proto3" json:"length_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *QuietPeriod) Reset() {
-	*x = QuietPeriod{}
-	mi := &file_ebb_v1_terms_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *QuietPeriod) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*QuietPeriod) ProtoMessage() {}
-
-func (x *QuietPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_terms_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use QuietPeriod.ProtoReflect.Descriptor instead.
-func (*QuietPeriod) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *QuietPeriod) GetStartMs() int64 {
-	if x != nil {
-		return x.StartMs
-	}
-	return 0
-}
-
-func (x *QuietPeriod) GetLengthMs() int64 {
-	if x != nil {
-		return x.LengthMs
-	}
-	return 0
-}
-
 type PoolTerms struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -804,7 +751,7 @@ type PoolTerms struct {
 
 func (x *PoolTerms) Reset() {
 	*x = PoolTerms{}
-	mi := &file_ebb_v1_terms_proto_msgTypes[6]
+	mi := &file_ebb_v1_terms_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -816,7 +763,7 @@ func (x *PoolTerms) String() string {
 func (*PoolTerms) ProtoMessage() {}
 
 func (x *PoolTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_terms_proto_msgTypes[6]
+	mi := &file_ebb_v1_terms_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -829,7 +776,7 @@ func (x *PoolTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolTerms.ProtoReflect.Descriptor instead.
 func (*PoolTerms) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{6}
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PoolTerms) GetName() string {
@@ -920,7 +867,7 @@ type ZoneTerms struct {
 
 func (x *ZoneTerms) Reset() {
 	*x = ZoneTerms{}
-	mi := &file_ebb_v1_terms_proto_msgTypes[7]
+	mi := &file_ebb_v1_terms_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -932,7 +879,7 @@ func (x *ZoneTerms) String() string {
 func (*ZoneTerms) ProtoMessage() {}
 
 func (x *ZoneTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_terms_proto_msgTypes[7]
+	mi := &file_ebb_v1_terms_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -945,7 +892,7 @@ func (x *ZoneTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ZoneTerms.ProtoReflect.Descriptor instead.
 func (*ZoneTerms) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{7}
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ZoneTerms) GetName() string {
@@ -975,7 +922,7 @@ type ShardTerms struct {
 
 func (x *ShardTerms) Reset() {
 	*x = ShardTerms{}
-	mi := &file_ebb_v1_terms_proto_msgTypes[8]
+	mi := &file_ebb_v1_terms_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -987,7 +934,7 @@ func (x *ShardTerms) String() string {
 func (*ShardTerms) ProtoMessage() {}
 
 func (x *ShardTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_terms_proto_msgTypes[8]
+	mi := &file_ebb_v1_terms_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1000,7 +947,7 @@ func (x *ShardTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardTerms.ProtoReflect.Descriptor instead.
 func (*ShardTerms) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{8}
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ShardTerms) GetName() string {
@@ -1042,7 +989,7 @@ type CapTerms struct {
 
 func (x *CapTerms) Reset() {
 	*x = CapTerms{}
-	mi := &file_ebb_v1_terms_proto_msgTypes[9]
+	mi := &file_ebb_v1_terms_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1054,7 +1001,7 @@ func (x *CapTerms) String() string {
 func (*CapTerms) ProtoMessage() {}
 
 func (x *CapTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_terms_proto_msgTypes[9]
+	mi := &file_ebb_v1_terms_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1067,7 +1014,7 @@ func (x *CapTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CapTerms.ProtoReflect.Descriptor instead.
 func (*CapTerms) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{9}
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CapTerms) GetName() string {
@@ -1119,7 +1066,7 @@ type PlanTerms struct {
 
 func (x *PlanTerms) Reset() {
 	*x = PlanTerms{}
-	mi := &file_ebb_v1_terms_proto_msgTypes[10]
+	mi := &file_ebb_v1_terms_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1131,7 +1078,7 @@ func (x *PlanTerms) String() string {
 func (*PlanTerms) ProtoMessage() {}
 
 func (x *PlanTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_terms_proto_msgTypes[10]
+	mi := &file_ebb_v1_terms_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1144,7 +1091,7 @@ func (x *PlanTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanTerms.ProtoReflect.Descriptor instead.
 func (*PlanTerms) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{10}
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PlanTerms) GetName() string {
@@ -1243,7 +1190,7 @@ type CostCurve struct {
 
 func (x *CostCurve) Reset() {
 	*x = CostCurve{}
-	mi := &file_ebb_v1_terms_proto_msgTypes[11]
+	mi := &file_ebb_v1_terms_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1255,7 +1202,7 @@ func (x *CostCurve) String() string {
 func (*CostCurve) ProtoMessage() {}
 
 func (x *CostCurve) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_terms_proto_msgTypes[11]
+	mi := &file_ebb_v1_terms_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1268,7 +1215,7 @@ func (x *CostCurve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CostCurve.ProtoReflect.Descriptor instead.
 func (*CostCurve) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{11}
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CostCurve) GetSizes() []float32 {
@@ -1304,7 +1251,7 @@ type ForwardedCost struct {
 
 func (x *ForwardedCost) Reset() {
 	*x = ForwardedCost{}
-	mi := &file_ebb_v1_terms_proto_msgTypes[12]
+	mi := &file_ebb_v1_terms_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1316,7 +1263,7 @@ func (x *ForwardedCost) String() string {
 func (*ForwardedCost) ProtoMessage() {}
 
 func (x *ForwardedCost) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_terms_proto_msgTypes[12]
+	mi := &file_ebb_v1_terms_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1329,7 +1276,7 @@ func (x *ForwardedCost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedCost.ProtoReflect.Descriptor instead.
 func (*ForwardedCost) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{12}
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ForwardedCost) GetPool() string {
@@ -1366,7 +1313,7 @@ type StageTerms struct {
 
 func (x *StageTerms) Reset() {
 	*x = StageTerms{}
-	mi := &file_ebb_v1_terms_proto_msgTypes[13]
+	mi := &file_ebb_v1_terms_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1378,7 +1325,7 @@ func (x *StageTerms) String() string {
 func (*StageTerms) ProtoMessage() {}
 
 func (x *StageTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_terms_proto_msgTypes[13]
+	mi := &file_ebb_v1_terms_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1391,7 +1338,7 @@ func (x *StageTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageTerms.ProtoReflect.Descriptor instead.
 func (*StageTerms) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{13}
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StageTerms) GetName() string {
@@ -1460,7 +1407,7 @@ type DrawTerms struct {
 
 func (x *DrawTerms) Reset() {
 	*x = DrawTerms{}
-	mi := &file_ebb_v1_terms_proto_msgTypes[14]
+	mi := &file_ebb_v1_terms_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1472,7 +1419,7 @@ func (x *DrawTerms) String() string {
 func (*DrawTerms) ProtoMessage() {}
 
 func (x *DrawTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_terms_proto_msgTypes[14]
+	mi := &file_ebb_v1_terms_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1485,7 +1432,7 @@ func (x *DrawTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrawTerms.ProtoReflect.Descriptor instead.
 func (*DrawTerms) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{14}
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DrawTerms) GetCap() string {
@@ -1525,7 +1472,7 @@ type EndpointTerms struct {
 
 func (x *EndpointTerms) Reset() {
 	*x = EndpointTerms{}
-	mi := &file_ebb_v1_terms_proto_msgTypes[15]
+	mi := &file_ebb_v1_terms_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1537,7 +1484,7 @@ func (x *EndpointTerms) String() string {
 func (*EndpointTerms) ProtoMessage() {}
 
 func (x *EndpointTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_terms_proto_msgTypes[15]
+	mi := &file_ebb_v1_terms_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1550,7 +1497,7 @@ func (x *EndpointTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndpointTerms.ProtoReflect.Descriptor instead.
 func (*EndpointTerms) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{15}
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *EndpointTerms) GetName() string {
@@ -1618,7 +1565,7 @@ type SegmentTerms struct {
 
 func (x *SegmentTerms) Reset() {
 	*x = SegmentTerms{}
-	mi := &file_ebb_v1_terms_proto_msgTypes[16]
+	mi := &file_ebb_v1_terms_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1630,7 +1577,7 @@ func (x *SegmentTerms) String() string {
 func (*SegmentTerms) ProtoMessage() {}
 
 func (x *SegmentTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_terms_proto_msgTypes[16]
+	mi := &file_ebb_v1_terms_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1643,7 +1590,7 @@ func (x *SegmentTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentTerms.ProtoReflect.Descriptor instead.
 func (*SegmentTerms) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{16}
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SegmentTerms) GetName() string {
@@ -1703,7 +1650,7 @@ type ValueTerms struct {
 
 func (x *ValueTerms) Reset() {
 	*x = ValueTerms{}
-	mi := &file_ebb_v1_terms_proto_msgTypes[17]
+	mi := &file_ebb_v1_terms_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1715,7 +1662,7 @@ func (x *ValueTerms) String() string {
 func (*ValueTerms) ProtoMessage() {}
 
 func (x *ValueTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_terms_proto_msgTypes[17]
+	mi := &file_ebb_v1_terms_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1728,7 +1675,7 @@ func (x *ValueTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValueTerms.ProtoReflect.Descriptor instead.
 func (*ValueTerms) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{17}
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ValueTerms) GetSlope() float64 {
@@ -1798,7 +1745,7 @@ var File_ebb_v1_terms_proto protoreflect.FileDescriptor
 
 const file_ebb_v1_terms_proto_rawDesc = "" +
 	"\n" +
-	"\x12ebb/v1/terms.proto\x12\x06ebb.v1\x1a\x15ebb/v1/features.proto\x1a\x12ebb/v1/trial.proto\"\xb7\x05\n" +
+	"\x12ebb/v1/terms.proto\x12\x06ebb.v1\x1a\x15ebb/v1/features.proto\x1a\x12ebb/v1/trial.proto\"\x83\x05\n" +
 	"\x05Terms\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x18\n" +
 	"\astopped\x18\x02 \x01(\bR\astopped\x12'\n" +
@@ -1813,13 +1760,12 @@ const file_ebb_v1_terms_proto_rawDesc = "" +
 	"sampleRate\x12\x1f\n" +
 	"\vsurvey_rate\x18\n" +
 	" \x01(\x01R\n" +
-	"surveyRate\x128\n" +
-	"\rquiet_periods\x18\v \x03(\v2\x13.ebb.v1.QuietPeriodR\fquietPeriods\x12%\n" +
+	"surveyRate\x12%\n" +
 	"\x04cuts\x18\f \x03(\v2\x11.ebb.v1.CutStatusR\x04cuts\x120\n" +
 	"\bfeatures\x18\x14 \x03(\v2\x14.ebb.v1.FeatureTermsR\bfeatures\x12'\n" +
 	"\x0fshares_controls\x18\x15 \x01(\bR\x0esharesControls\x12.\n" +
 	"\tcell_cuts\x18\x16 \x03(\v2\x11.ebb.v1.CutStatusR\bcellCuts\x12#\n" +
-	"\x05trial\x18P \x01(\v2\r.ebb.v1.TrialR\x05trial\"\xb2\x02\n" +
+	"\x05trial\x18P \x01(\v2\r.ebb.v1.TrialR\x05trialJ\x04\b\v\x10\f\"\xda\x02\n" +
 	"\tCutStatus\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\tR\x04plan\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12\x1a\n" +
@@ -1834,7 +1780,8 @@ const file_ebb_v1_terms_proto_rawDesc = "" +
 	"\x05local\x18\t \x01(\bR\x05local\x12*\n" +
 	"\alasting\x18\n" +
 	" \x01(\v2\x10.ebb.v1.SavedCutR\alasting\x12\x18\n" +
-	"\aversion\x18\v \x01(\tR\aversion\"\xe5\x01\n" +
+	"\aversion\x18\v \x01(\tR\aversion\x12&\n" +
+	"\x05level\x18P \x01(\v2\x10.ebb.v1.TrialCutR\x05level\"\xe5\x01\n" +
 	"\bSavedCut\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\tR\x04plan\x12\x1a\n" +
 	"\bendpoint\x18\x02 \x01(\tR\bendpoint\x12\x1a\n" +
@@ -1858,10 +1805,7 @@ const file_ebb_v1_terms_proto_rawDesc = "" +
 	"CellCutoff\x12\x1a\n" +
 	"\bendpoint\x18\x01 \x01(\tR\bendpoint\x12$\n" +
 	"\x0esafe_cutoff_us\x18\x02 \x01(\x03R\fsafeCutoffUs\x12\x18\n" +
-	"\awatched\x18\x03 \x01(\bR\awatched\"E\n" +
-	"\vQuietPeriod\x12\x19\n" +
-	"\bstart_ms\x18\x01 \x01(\x03R\astartMs\x12\x1b\n" +
-	"\tlength_ms\x18\x02 \x01(\x03R\blengthMs\"\xbc\x02\n" +
+	"\awatched\x18\x03 \x01(\bR\awatched\"\xbc\x02\n" +
 	"\tPoolTerms\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\breserved\x18\x02 \x01(\bR\breserved\x12\x18\n" +
@@ -1975,7 +1919,7 @@ func file_ebb_v1_terms_proto_rawDescGZIP() []byte {
 }
 
 var file_ebb_v1_terms_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_ebb_v1_terms_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_ebb_v1_terms_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_ebb_v1_terms_proto_goTypes = []any{
 	(PlanMode)(0),         // 0: ebb.v1.PlanMode
 	(StageKind)(0),        // 1: ebb.v1.StageKind
@@ -1984,48 +1928,48 @@ var file_ebb_v1_terms_proto_goTypes = []any{
 	(*SavedCut)(nil),      // 4: ebb.v1.SavedCut
 	(*CellTerms)(nil),     // 5: ebb.v1.CellTerms
 	(*CellCutoff)(nil),    // 6: ebb.v1.CellCutoff
-	(*QuietPeriod)(nil),   // 7: ebb.v1.QuietPeriod
-	(*PoolTerms)(nil),     // 8: ebb.v1.PoolTerms
-	(*ZoneTerms)(nil),     // 9: ebb.v1.ZoneTerms
-	(*ShardTerms)(nil),    // 10: ebb.v1.ShardTerms
-	(*CapTerms)(nil),      // 11: ebb.v1.CapTerms
-	(*PlanTerms)(nil),     // 12: ebb.v1.PlanTerms
-	(*CostCurve)(nil),     // 13: ebb.v1.CostCurve
-	(*ForwardedCost)(nil), // 14: ebb.v1.ForwardedCost
-	(*StageTerms)(nil),    // 15: ebb.v1.StageTerms
-	(*DrawTerms)(nil),     // 16: ebb.v1.DrawTerms
-	(*EndpointTerms)(nil), // 17: ebb.v1.EndpointTerms
-	(*SegmentTerms)(nil),  // 18: ebb.v1.SegmentTerms
-	(*ValueTerms)(nil),    // 19: ebb.v1.ValueTerms
-	(*FeatureTerms)(nil),  // 20: ebb.v1.FeatureTerms
-	(*Trial)(nil),         // 21: ebb.v1.Trial
+	(*PoolTerms)(nil),     // 7: ebb.v1.PoolTerms
+	(*ZoneTerms)(nil),     // 8: ebb.v1.ZoneTerms
+	(*ShardTerms)(nil),    // 9: ebb.v1.ShardTerms
+	(*CapTerms)(nil),      // 10: ebb.v1.CapTerms
+	(*PlanTerms)(nil),     // 11: ebb.v1.PlanTerms
+	(*CostCurve)(nil),     // 12: ebb.v1.CostCurve
+	(*ForwardedCost)(nil), // 13: ebb.v1.ForwardedCost
+	(*StageTerms)(nil),    // 14: ebb.v1.StageTerms
+	(*DrawTerms)(nil),     // 15: ebb.v1.DrawTerms
+	(*EndpointTerms)(nil), // 16: ebb.v1.EndpointTerms
+	(*SegmentTerms)(nil),  // 17: ebb.v1.SegmentTerms
+	(*ValueTerms)(nil),    // 18: ebb.v1.ValueTerms
+	(*FeatureTerms)(nil),  // 19: ebb.v1.FeatureTerms
+	(*Trial)(nil),         // 20: ebb.v1.Trial
+	(*TrialCut)(nil),      // 21: ebb.v1.TrialCut
 }
 var file_ebb_v1_terms_proto_depIdxs = []int32{
-	8,  // 0: ebb.v1.Terms.pools:type_name -> ebb.v1.PoolTerms
-	9,  // 1: ebb.v1.Terms.zones:type_name -> ebb.v1.ZoneTerms
-	11, // 2: ebb.v1.Terms.caps:type_name -> ebb.v1.CapTerms
-	12, // 3: ebb.v1.Terms.plans:type_name -> ebb.v1.PlanTerms
-	17, // 4: ebb.v1.Terms.endpoints:type_name -> ebb.v1.EndpointTerms
-	18, // 5: ebb.v1.Terms.segments:type_name -> ebb.v1.SegmentTerms
-	7,  // 6: ebb.v1.Terms.quiet_periods:type_name -> ebb.v1.QuietPeriod
-	3,  // 7: ebb.v1.Terms.cuts:type_name -> ebb.v1.CutStatus
-	20, // 8: ebb.v1.Terms.features:type_name -> ebb.v1.FeatureTerms
-	3,  // 9: ebb.v1.Terms.cell_cuts:type_name -> ebb.v1.CutStatus
-	21, // 10: ebb.v1.Terms.trial:type_name -> ebb.v1.Trial
-	4,  // 11: ebb.v1.CutStatus.lasting:type_name -> ebb.v1.SavedCut
+	7,  // 0: ebb.v1.Terms.pools:type_name -> ebb.v1.PoolTerms
+	8,  // 1: ebb.v1.Terms.zones:type_name -> ebb.v1.ZoneTerms
+	10, // 2: ebb.v1.Terms.caps:type_name -> ebb.v1.CapTerms
+	11, // 3: ebb.v1.Terms.plans:type_name -> ebb.v1.PlanTerms
+	16, // 4: ebb.v1.Terms.endpoints:type_name -> ebb.v1.EndpointTerms
+	17, // 5: ebb.v1.Terms.segments:type_name -> ebb.v1.SegmentTerms
+	3,  // 6: ebb.v1.Terms.cuts:type_name -> ebb.v1.CutStatus
+	19, // 7: ebb.v1.Terms.features:type_name -> ebb.v1.FeatureTerms
+	3,  // 8: ebb.v1.Terms.cell_cuts:type_name -> ebb.v1.CutStatus
+	20, // 9: ebb.v1.Terms.trial:type_name -> ebb.v1.Trial
+	4,  // 10: ebb.v1.CutStatus.lasting:type_name -> ebb.v1.SavedCut
+	21, // 11: ebb.v1.CutStatus.level:type_name -> ebb.v1.TrialCut
 	3,  // 12: ebb.v1.CellTerms.cuts:type_name -> ebb.v1.CutStatus
 	6,  // 13: ebb.v1.CellTerms.cutoffs:type_name -> ebb.v1.CellCutoff
-	21, // 14: ebb.v1.CellTerms.trial:type_name -> ebb.v1.Trial
+	20, // 14: ebb.v1.CellTerms.trial:type_name -> ebb.v1.Trial
 	3,  // 15: ebb.v1.CellTerms.verdicts:type_name -> ebb.v1.CutStatus
-	10, // 16: ebb.v1.PoolTerms.shards:type_name -> ebb.v1.ShardTerms
-	8,  // 17: ebb.v1.ZoneTerms.pools:type_name -> ebb.v1.PoolTerms
+	9,  // 16: ebb.v1.PoolTerms.shards:type_name -> ebb.v1.ShardTerms
+	7,  // 17: ebb.v1.ZoneTerms.pools:type_name -> ebb.v1.PoolTerms
 	0,  // 18: ebb.v1.PlanTerms.mode:type_name -> ebb.v1.PlanMode
-	15, // 19: ebb.v1.PlanTerms.stages:type_name -> ebb.v1.StageTerms
-	13, // 20: ebb.v1.PlanTerms.charged:type_name -> ebb.v1.CostCurve
-	14, // 21: ebb.v1.PlanTerms.forwarded:type_name -> ebb.v1.ForwardedCost
-	16, // 22: ebb.v1.StageTerms.draws:type_name -> ebb.v1.DrawTerms
+	14, // 19: ebb.v1.PlanTerms.stages:type_name -> ebb.v1.StageTerms
+	12, // 20: ebb.v1.PlanTerms.charged:type_name -> ebb.v1.CostCurve
+	13, // 21: ebb.v1.PlanTerms.forwarded:type_name -> ebb.v1.ForwardedCost
+	15, // 22: ebb.v1.StageTerms.draws:type_name -> ebb.v1.DrawTerms
 	1,  // 23: ebb.v1.StageTerms.kind:type_name -> ebb.v1.StageKind
-	19, // 24: ebb.v1.SegmentTerms.plans:type_name -> ebb.v1.ValueTerms
+	18, // 24: ebb.v1.SegmentTerms.plans:type_name -> ebb.v1.ValueTerms
 	25, // [25:25] is the sub-list for method output_type
 	25, // [25:25] is the sub-list for method input_type
 	25, // [25:25] is the sub-list for extension type_name
@@ -2046,7 +1990,7 @@ func file_ebb_v1_terms_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ebb_v1_terms_proto_rawDesc), len(file_ebb_v1_terms_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   18,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
