@@ -4,7 +4,6 @@ import (
 	"context"
 	"log/slog"
 	"net"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -13,6 +12,7 @@ import (
 	"go.uber.org/goleak"
 	"google.golang.org/grpc"
 
+	"github.com/lanternfeed/ebb/internal/base/memdisk"
 	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/base/wait"
 	"github.com/lanternfeed/ebb/internal/quorum"
@@ -117,21 +117,7 @@ type fillableDisk struct {
 	full *atomic.Bool
 }
 
-// linking keeps links and clones apart, which can deadlock in MemFS.
-var linking sync.RWMutex
-
-// image returns the disk as a power loss would leave it now.
-func (h *host) image() *vfs.MemFS {
-	linking.Lock()
-	defer linking.Unlock()
-	return h.disk.CrashClone(vfs.CrashCloneCfg{})
-}
-
-func (d fillableDisk) Link(oldname, newname string) error {
-	linking.RLock()
-	defer linking.RUnlock()
-	return d.FS.Link(oldname, newname)
-}
+func (h *host) image() *vfs.MemFS { return memdisk.Image(h.disk) }
 
 func (d fillableDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	if d.full.Load() {
@@ -189,7 +175,7 @@ func (c *cluster) start(indexes ...int) {
 		h, cut := c.hosts[i], new(atomic.Bool)
 		h.cut, h.server, h.served = cut, grpc.NewServer(), make(chan struct{})
 		cfg := Config{layout: smallLayout, maxBallast: 1 << 20, Quorum: quorum.Config{
-			Dir: "ledger", FS: fillableDisk{h.disk, &h.full}, Addr: c.addrs[i], Peers: c.addrs, RetainBytes: 64 << 10,
+			Dir: "ledger", FS: fillableDisk{memdisk.InUse{FS: h.disk}, &h.full}, Addr: c.addrs[i], Peers: c.addrs, RetainBytes: 64 << 10,
 			Transport: transport.Config{Wrap: func(conn net.Conn, _ string) net.Conn { return cuttableConn{conn, cut} }},
 			Logger:    slog.New(slog.DiscardHandler),
 		}}
