@@ -38,6 +38,7 @@ type pairFlags struct {
 	Seed       *uint64       `placeholder:"S" help:"The first pair's seed (default: the scenario's)."`
 	Interleave bool          `help:"Give both halves extra work in every other second, and judge latency by on against off. For noisy machines."`
 	RoundTrip  time.Duration `placeholder:"2ms" help:"Add this round trip, and up to a fifth more, to every link between two nodes."`
+	FormCells  bool          `group:"Variants" help:"Have no process name its cell, so that Ebb forms them."`
 	Config     string        `group:"Variants" placeholder:"FILE" help:"Ebb's configuration, in place of the one made from the scenario."`
 }
 
@@ -94,8 +95,8 @@ func (c *labRunCmd) options() (o rig.Options, err error) {
 		Out: c.Out, Overwrite: c.Overwrite, Add: c.Add, Pairs: c.Pairs, ExactPairs: c.NoMore, Seed: c.Seed,
 		Timed: c.Work == "timed", GRPC: c.Transport == "grpc", LeastLoaded: c.Routing == "least-loaded",
 		Interleave: c.Interleave, Null: c.Null, Bare: c.Bare, NoDetection: c.NoDetection, ControlFrom: c.ControlFrom, Profile: c.Profile,
-		ClientProcesses: c.ClientProcesses,
-		Machines:        rig.Machines{Addrs: c.Machines, Index: c.Index, Start: c.Start.time, Insecure: c.Insecure, Split: c.Split, WholeCells: c.WholeCells},
+		ClientProcesses: c.ClientProcesses, FormCells: c.FormCells,
+		Machines: rig.Machines{Addrs: c.Machines, Index: c.Index, Start: c.Start.time, Insecure: c.Insecure, Split: c.Split, WholeCells: c.WholeCells},
 	}
 	if c.Pairs == 0 || c.hasZero() {
 		return o, errors.New("--pairs, --hosts, --shards and --host-cores must be at least 1")

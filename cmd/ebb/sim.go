@@ -38,7 +38,6 @@ type labSimCmd struct {
 	NoDetection       bool           `group:"Variants" help:"Switch off the detection of dead and stalled gates."`
 	MaxHeld           uint16         `group:"Variants" placeholder:"N" help:"Have each client state room for so many held replies."`
 	NoQuietPeriods    bool           `group:"Variants" aliases:"no-spells" help:"Have no quiet periods and no safe start, so that harm outside the gates goes unseen."`
-	FormCells         bool           `group:"Variants" help:"Have no process name its cell, so that Ebb forms them."`
 	ClientMessageCost *time.Duration `group:"Variants" placeholder:"100us" help:"How long each message holds the core that clients share (default: as on the standard rig)."`
 	RandomFaults      int            `group:"Variants" placeholder:"N" help:"In place of the scenario's events, try N random schedules of faults, 40 s each."`
 	Duration          float64        `group:"Variants" placeholder:"S" help:"Run only the scenario's first seconds, or make each random schedule this long."`

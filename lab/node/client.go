@@ -69,7 +69,7 @@ func (n *node) newClient(id int, strategies Strategies) (c *client, err error) {
 	if !n.Bare {
 		env.Ebb = ebb.Config{
 			Relays: n.Relays, Transport: counted, Off: n.Off, Script: witnessed,
-			Seed: n.Seed<<32 + uint64(id) + 1, Cell: CellName(n.fleet, n.fleet.ClientCell(id)), Zone: n.fleet.Zones[cell.Zone].Name,
+			Seed: n.Seed<<32 + uint64(id) + 1, Cell: n.CellName(n.fleet, n.fleet.ClientCell(id)), Zone: n.fleet.Zones[cell.Zone].Name,
 		}
 	}
 	if !n.Bare && (n.Strategy == "" || isOther) {

@@ -32,7 +32,7 @@ func (n *node) gateConfig() *gate.Config {
 	self, addrs := &n.fleet.Hosts[n.Host], n.Hosts[n.Host]
 	cfg := &gate.Config{
 		Pool: ebbPools[self.Pool], Listen: n.ListenOn(addrs.Gate), Advertise: addrs.Gate, Relays: n.Relays,
-		Transport: n.transport(addrs.Baseline, n.Zone), Standby: true, Cell: CellName(n.fleet, self.Cell), Zone: n.fleet.Zones[n.Zone].Name,
+		Transport: n.transport(addrs.Baseline, n.Zone), Standby: true, Cell: n.CellName(n.fleet, self.Cell), Zone: n.fleet.Zones[n.Zone].Name,
 	}
 	if self.Pool == scenario.Feature {
 		cfg.Shard = lanternfeed.ShardName(self.Shard)

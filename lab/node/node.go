@@ -200,8 +200,8 @@ func (s *Setup) ListenOn(addr string) string {
 }
 
 // CellName is what Ebb calls a cell. A fleet of one cell has no name, and nor have cells that Ebb forms.
-func CellName(fleet *scenario.Fleet, cell int) string {
-	if len(fleet.Cells) == 1 || fleet.Scenario.Fleet.Cells == scenario.Formed {
+func (s *Setup) CellName(fleet *scenario.Fleet, cell int) string {
+	if len(fleet.Cells) == 1 || s.FormCells || fleet.Scenario.Fleet.Cells == scenario.Formed {
 		return ""
 	}
 	return strconv.Itoa(cell)

@@ -53,6 +53,8 @@ type Setup struct {
 	Timed, GRPC, LeastLoaded bool
 	// ClientProcesses gives each client a process of its own.
 	ClientProcesses bool
+	// FormCells has no process name its cell.
+	FormCells bool
 	// Bare leaves Ebb out: no gates, no SDK and no servers.
 	Bare bool
 	// Off keeps Ebb in, with the SDK's off switch on.

@@ -67,6 +67,28 @@ func TestWholeCellsKeepClientsWithTheirHosts(t *testing.T) {
 	}
 }
 
+func TestWholeCellsOfSeveralZonesAreNamedUnlessEbbIsToFormThem(t *testing.T) {
+	const control, cells = 66, 159
+	p := laidOut(t, load(t, "../soak/full-size.yaml"), scenario.Shape{Hosts: 3000, Cells: cells, Shards: 3}, true, 1)
+	for _, s := range layOut(p.fleet, &p.setup, &Machines{Addrs: make([]string, control+cells), WholeCells: true}) {
+		for _, c := range s.Clients {
+			if cell := p.fleet.ClientCell(c); s.machine != control+cell {
+				t.Fatalf("client %d of cell %d is on machine %d", c, cell, s.machine)
+			}
+		}
+	}
+	for form, want := range map[bool]string{false: "7", true: ""} {
+		p, err := (&Options{Scenario: p.Scenario, Shape: scenario.Shape{Hosts: 300, Shards: 3}, Timed: true, FormCells: form,
+			Machines: Machines{Addrs: []string{"a", "b"}, Insecure: true}}).newPlan(0, raw.Treated)
+		if p == nil { // A plan comes with an error if it does not fit this machine's cores.
+			t.Fatal(err)
+		}
+		if got := p.setup.CellName(p.fleet, 7); got != want {
+			t.Errorf("with form-cells %v, a cell is named %q", form, got)
+		}
+	}
+}
+
 func TestLayoutsThatDoNotMatchTheMachinesAreRefused(t *testing.T) {
 	fleet, eight := laidOutOn(t, 200, Machines{}).fleet, make([]string, 8)
 	for _, c := range []struct {

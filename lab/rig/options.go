@@ -38,6 +38,8 @@ type Options struct {
 	Timed, GRPC, LeastLoaded bool
 	// ClientProcesses gives each client a process of its own.
 	ClientProcesses bool
+	// FormCells has no process name its cell, so that Ebb forms them. Baseline keeps to the fleet's.
+	FormCells bool
 	// NoDetection switches off the detection of dead and stalled gates.
 	NoDetection bool
 	// Null turns extra work off in both halves of each pair. Bare pairs the control

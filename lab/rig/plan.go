@@ -49,7 +49,7 @@ func (o *Options) newPlan(pair int, arm raw.Arm) (*plan, error) {
 		Scenario: o.Scenario.Source, Shape: fleet.Shape, Seed: fleet.Seed, RoundTrip: o.RoundTrip,
 		Zoned: len(fleet.Zones) > 1, ZoneDelay: fleet.ZoneDelay(0, len(fleet.Zones)-1),
 		Timed: o.Timed, GRPC: o.GRPC, LeastLoaded: o.LeastLoaded, NoDetection: o.NoDetection, Insecure: o.Machines.Insecure, ClientProcesses: o.ClientProcesses,
-		Bare: arm == raw.Bare || o.Ungated, Off: arm == raw.Control && !o.Interleave || o.Null, Config: o.Config,
+		FormCells: o.FormCells, Bare: arm == raw.Bare || o.Ungated, Off: arm == raw.Control && !o.Interleave || o.Null, Config: o.Config,
 		FaultyDisks: slices.ContainsFunc(o.Scenario.Events, needsFaultyDisk),
 	}
 	if o.Interleave {
@@ -113,6 +113,7 @@ func (p *plan) describe() raw.Run {
 	note(p.Machines.WholeCells, "Each cell is on one machine, so baseline does not cross the network. Extra work does, through the relays.")
 	note(p.LeastLoaded, "Baseline is routed to the less loaded of two hosts.")
 	note(p.ClientProcesses, "Each client has a process of its own.")
+	note(p.FormCells, "No process names its cell, so Ebb forms them.")
 	note(p.GRPC, "Baseline travels over grpc-go.")
 	note(p.NoDetection, "Failure detection is switched off.")
 	note(p.Config != nil, "Ebb's configuration was given, and not made from the scenario.")
@@ -126,7 +127,7 @@ func (p *plan) describe() raw.Run {
 		Interleaved: p.Interleave, LogsHeld: true, Build: build(), Site: p.Machines.site(), Started: p.started,
 		Variant: raw.Variant(map[string]bool{
 			"least-loaded": p.LeastLoaded, "grpc": p.GRPC, "no-detection": p.NoDetection, "strategy " + p.Strategy: p.Strategy != "",
-			"client-processes": p.ClientProcesses, "profile": p.Profile, "control-from": p.ControlFrom != "",
+			"client-processes": p.ClientProcesses, "form-cells": p.FormCells, "profile": p.Profile, "control-from": p.ControlFrom != "",
 		}, p.Config),
 	}
 }

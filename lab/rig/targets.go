@@ -96,7 +96,7 @@ func (p *plan) seatsOfRole(o *scenario.Occurrence, r scenario.Role, lead leaders
 			addrs = append(addrs, s.Addr)
 		}
 		// The relay that a cell uses while all are up.
-		first := place.Rank(node.CellName(p.fleet, cell), addrs)[0]
+		first := place.Rank(p.setup.CellName(p.fleet, cell), addrs)[0]
 		return group[slices.Index(addrs, first):][:1]
 	case r == scenario.ValueStoreFollower && known:
 		return anyOne(slices.DeleteFunc(group, leads))

@@ -4,6 +4,8 @@ story: At peak, every replica goes within 50 ms, first with notice and then sile
 seed: 2018
 duration_s: 62
 warmup_s: 20
+fleet:
+  zones: {a: {}, b: {}, c: {}}
 events:
   - {at_s: 26.2, kind: reclaim, target: [opportunistic], notice_ms: 200, spread_ms: 50, how: reset, for_s: 5}
   - {at_s: 40.7, kind: reclaim, target: [opportunistic], notice_ms: 0, spread_ms: 50, how: silent, for_s: 5}
