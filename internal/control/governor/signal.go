@@ -41,7 +41,7 @@ type signal struct {
 	ahead time.Duration
 	// unheard says that what it measures is still there, but cannot be read.
 	unheard bool
-	// onlyGross says that no lesser slowdown than gross begins a spell.
+	// onlyGross says that a slowdown begins no spell if a trial can judge it.
 	onlyGross bool
 
 	spell *spell
@@ -221,7 +221,7 @@ func (s *signal) cover(like spell) {
 
 func (s *signal) followSpell() {
 	width := s.over(s.reference())
-	if width == 0 || s.spell == nil && s.onlyGross && s.window(width, 0).mean()-s.reference().mean() < gross {
+	if width == 0 || s.spell == nil && s.onlyGross && s.isForTrial(width) {
 		return
 	}
 	if s.spell == nil {
@@ -229,6 +229,11 @@ func (s *signal) followSpell() {
 	}
 	s.spell.width = min(s.spell.width, width)
 	s.spell.peak = higher(s.spell.peak, s.window(s.spell.width, 0))
+}
+
+// isForTrial reports whether a slowdown can wait for some tosses of a coin. A gross one cannot, and a burst is over too soon.
+func (s *signal) isForTrial(width int) bool {
+	return s.window(width, 0).mean()-s.reference().mean() < gross && s.window(2*width, 0).rate() <= lullRatio*s.recent.rate()
 }
 
 func (s *signal) learn(block sample, working bool) {

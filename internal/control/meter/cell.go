@@ -83,7 +83,7 @@ func (c *Client) ForDispatcher(now mono.Time) *pb.FromClient {
 		return nil
 	}
 	c.cell.earned.Store(max(earned-1, 0))
-	r := drain(&c.cell.tallies, min(span, longestGap))
+	r := fit(drain(&c.cell.tallies, min(span, longestGap)))
 	if asked := c.cell.asked.Load(); c.cell.answered.Swap(asked) != asked {
 		r.Saved = c.cell.saved.Load().GetSaved()
 	}

@@ -14,12 +14,15 @@ const (
 )
 
 // fit keeps a report within MaxClientBytes. First it thins the offers, which are only a sample.
-// Then it drops the shards that were seen last, and at last the endings, as their own limits do.
+// Then it drops the slices that were seen first, which costs the trials only power. Next go the shards that were seen last,
+// and at last the endings, as their own limits do.
 func fit(r *pb.ClientReport) *pb.ClientReport {
 	for proto.Size(r) > MaxClientBytes {
 		switch {
 		case len(r.Offers) > fewestOffers:
 			r.Offers = thin(r.Offers, len(r.Offers)/2)
+		case len(r.Slices) > 0:
+			r.Slices = r.Slices[(len(r.Slices)+3)/4:]
 		case len(r.Shards) > 0:
 			r.Shards = r.Shards[:len(r.Shards)*3/4]
 		case len(r.Endings) > 0:

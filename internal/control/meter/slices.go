@@ -14,6 +14,8 @@ import (
 const (
 	// maxSlices is several seconds' worth, from both kinds of cell.
 	maxSlices = 64
+	// A trial has read a slice before readWithin more have passed, so a client that could not report keeps no older one.
+	readWithin = 24
 	// A request counts in the slice that it began in, or in the one that was lastStretch before its baseline ended.
 	lastStretch = 100 * time.Millisecond
 	// A cutoff is about 0.8 of p99, so a reply that leaves after lateAfter of it is in the tail because it was held.
@@ -63,6 +65,9 @@ func (s *Slices) count(in *choose.Input, d *choose.Decision, t timing, forLeader
 	}
 	slice, counts := harm.SliceAt(d.Trial.UnixMs + max(t.took-lastStretch, 0).Milliseconds())
 	cell := d.Cell.GetTrial()
+	for len(s.keys) > 0 && s.keys[0].slice < slice-readWithin {
+		remove(&s.table, s.values[0])
+	}
 	into := findOrAdd(&s.table, sliceKey{slice, forLeader && cell.GetTesting()}, maxSlices)
 	into.requests, into.cell = into.requests+1, joinCells(into.cell, cell.GetSeed())
 	into.cutoffMs = max(into.cutoffMs, max(d.Cutoff, d.SafeCutoff).Milliseconds())

@@ -78,10 +78,13 @@ func TestOnlyABurstThatSlowedBaselineHoldsAGrownPlanBack(t *testing.T) {
 	}
 }
 
-// This test is expected to fail: journal/bugs/bug-bursts-bypass-safe-start.md. A toll admits a share, and new terms come too late.
-func TestAFirstBurstKeepsToTheAllowance(t *testing.T) {
+// This test is expected to fail: journal/bugs/bug-bursts-bypass-safe-start.md. A level admits a share, and new terms come too late.
+func TestAFirstBurstKeepsToWhatALullHasShown(t *testing.T) {
 	t.Parallel()
-	attempts := growing(t).burst(100)
+	w := growing(t)
+	w.rate = 100
+	w.run(10 * second)
+	attempts := w.burst(100)
 	knownbug.Shows(t, attempts > 600, fmt.Sprintf("%.0f attempts in a second, where 100 were shown harmless", attempts))
 }
 
@@ -111,15 +114,15 @@ func TestBurstsThatOutbidTheLullDoNotPassTheSafeStart(t *testing.T) {
 		size := 1.0
 		w.hints, w.size = nil, func() float64 { return size }
 		over := 0.0
-		for i := range 6 {
+		for range 8 {
 			w.home, w.rate = c.calm, c.calm+c.other
 			w.run(10 * second)
 			w.home, w.rate, size = 1000, 1000+c.other, 0.8*size
-			if w.run(second)["big"] > 500 && i > 1 {
+			if w.run(second)["big"] > 500 {
 				over++
 			}
 		}
-		w.within(fmt.Sprintf("with %+v, bursts of which most attempted the plan", c), over, 0, 0)
+		w.within(fmt.Sprintf("with %+v, bursts of which most attempted the plan", c), over, 0, 1) // Nothing foretells the first.
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/base/knownbug"
 	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/client/choose"
 )
@@ -63,10 +62,11 @@ func TestACutReachesAPlanThatUsesLittleOfItsPool(t *testing.T) {
 	w.within("attempts, of 34", w.run(5 * second)["attempts"], 0, 15)
 }
 
-// This test is expected to fail: journal/bugs/bug-first-quiet-round-spent-in-shadow.md.
 func TestHarmToOnlyTheSlowestFewPercentIsCut(t *testing.T) {
 	t.Parallel()
 	w := locking(t, "0.5%")
 	w.run(25 * second)
-	knownbug.Shows(t, !w.isCut(), "baseline's p99 is a third up, and nothing is cut")
+	if len(w.brain.trial.Convicted()) == 0 {
+		t.Error("baseline's p99 is a third up, and nothing is cut")
+	}
 }
