@@ -89,7 +89,8 @@ func TestEveryCutIsHandedOverHoweverLargeTheState(t *testing.T) {
 				})
 			}
 		}
-		r, former, next := newRig(t), &harm{scope: governor.NewCell(harmLag)}, &harm{}
+		r, next := newRig(t), &harm{}
+		former := &harm{scope: governor.NewCell(harmLag), trial: r.newTrial("")}
 		former.scope.Restore(large)
 		if r.hearBaselines(next, &pb.ClientReport{Saved: r.save(former)}); len(next.scope.Cuts()) != len(large.Cuts) {
 			t.Errorf("%d of %d cuts were handed over", len(next.scope.Cuts()), len(large.Cuts))
