@@ -157,7 +157,7 @@ func (s *signal) suspicion(w *work) suspicion {
 				noise := s.forecast.noticeable(w.exposures[i] * sizes[k])
 				all.noise += o / total * noise
 				for l, test := range tests {
-					shown := effect * shows(shapes[lag].lag, test.length) / noise
+					shown := effect * shapes[lag].shows(test.length) / noise
 					all.doubt[l] += o / total * min(shown*shown, 1) * math.Sqrt(s.say)
 				}
 			}
@@ -174,7 +174,12 @@ func (s *signal) suspicion(w *work) suspicion {
 	return all
 }
 
-// shows is the part of an effect with some lag that one turn makes or undoes, on average.
-func shows(lag, length float64) float64 { return (length + 1) / (length + 1 + 2*lag) }
+// shows is the part of an effect that one turn makes or undoes, on average.
+func (s *shape) shows(length float64) float64 {
+	if s.late {
+		return (length - 1) / length
+	}
+	return (length + 1) / (length + 1 + 2*s.lag)
+}
 
 func (s *suspicion) most() float64 { return slices.Max(s.doubt[:]) }

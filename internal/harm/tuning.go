@@ -39,6 +39,8 @@ type shape struct {
 	lag, drain float64
 	// trust discounts what latency says of it, since the forecast underrates slow drifts.
 	trust float64
+	// late says that the effect is that of the slice before. Only longer turns can show it.
+	late bool
 }
 
 var shapes = [...]shape{
@@ -46,6 +48,7 @@ var shapes = [...]shape{
 	{lag: 0.4, drain: 0.2, trust: 1}, // a queue
 	{lag: 0.4 * second, drain: 10, trust: 0.8},
 	{lag: 3 * second, drain: 10, trust: 0.3},
+	{late: true, trust: 1},
 }
 
 type byShape = [len(shapes)]float64
@@ -60,8 +63,8 @@ var priors = [...]struct {
 	// Effects are lognormal.
 	size, sizeSigma float64
 }{
-	body: {0.22, 0.05, 0.38, byShape{0.75, 0.1, 0.1, 0.05}, byShape{0.7, 0.2, 0.08, 0.02}, 3.5, 0.06, 1.5},
-	tail: {0.11, 0.03, 0.3, byShape{0.75, 0.1, 0.1, 0.05}, byShape{0.7, 0.2, 0.08, 0.02}, 4.8, 0.08, 1.5},
+	body: {0.22, 0.05, 0.38, byShape{0.73, 0.1, 0.1, 0.05, 0.02}, byShape{0.68, 0.2, 0.08, 0.02, 0.02}, 3.5, 0.06, 1.5},
+	tail: {0.11, 0.03, 0.3, byShape{0.73, 0.1, 0.1, 0.05, 0.02}, byShape{0.68, 0.2, 0.08, 0.02, 0.02}, 4.8, 0.08, 1.5},
 	loss: {0.71, 0.15, 0.05, byShape{0.09, 0, 0.61, 0.3}, byShape{0.2, 0, 0.75, 0.05}, 3.5, 0.32, 0.55},
 }
 

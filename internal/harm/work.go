@@ -130,6 +130,9 @@ func (w *work) expose(before []float64, phase *Phase, a arm) []float64 {
 		for k, shape := range shapes {
 			i := s*len(shapes) + k
 			after[i] = before[i] + max((dose-before[i])/(1+shape.lag), -shape.drain)
+			if shape.late {
+				after[i] = before[i-k]
+			}
 		}
 	}
 	return after

@@ -118,11 +118,13 @@ func TestAVerdictOutlastsAFailoverAndAMove(t *testing.T) {
 	for name, event := range map[string]func(*world){"a failover": (*world).failOver, "a move": (*world).moveToANewService} {
 		t.Run(name, func(t *testing.T) {
 			w := limitedWorld(t)
+			w.run(3 * time.Second)
+			before := w.tenants[0].attempts
 			event(w)
 			w.setClock()
 			w.run(5 * time.Second)
-			if w.run(5 * time.Second); !w.listsLimited() || w.tenants[0].attempts > 30 {
-				t.Errorf("the plan has %v attempts a second, and is listed as limited: %v", w.tenants[0].attempts, w.listsLimited())
+			if w.run(5 * time.Second); !w.listsLimited() || w.tenants[0].attempts > min(1.2*before, 60) {
+				t.Errorf("the plan had %v attempts a second, has %v, and is listed as limited: %v", before, w.tenants[0].attempts, w.listsLimited())
 			}
 		})
 	}
