@@ -14,6 +14,8 @@ import (
 const (
 	// maxSlices is several seconds' worth, from both kinds of cell.
 	maxSlices = 64
+	// A trial has read a slice before readWithin more have passed, so a client that could not report keeps no older one.
+	readWithin = 24
 	// A request counts in the slice that it began in, or in the one that was lastStretch before its baseline ended.
 	lastStretch = 100 * time.Millisecond
 	// A cutoff is about 0.8 of p99, so a reply that leaves after lateAfter of it is in the tail because it was held.
@@ -63,19 +65,15 @@ func (s *Slices) count(in *choose.Input, d *choose.Decision, t timing, forLeader
 	}
 	slice, counts := harm.SliceAt(d.Trial.UnixMs + max(t.took-lastStretch, 0).Milliseconds())
 	cell := d.Cell.GetTrial()
+	for len(s.keys) > 0 && s.keys[0].slice < slice-readWithin {
+		remove(&s.table, s.values[0])
+	}
 	into := findOrAdd(&s.table, sliceKey{slice, forLeader && cell.GetTesting()}, maxSlices)
 	into.requests, into.cell = into.requests+1, joinCells(into.cell, cell.GetSeed())
 	into.cutoffMs = max(into.cutoffMs, max(d.Cutoff, d.SafeCutoff).Milliseconds())
-	if won := d.Trial.Won; won != nil {
-		p, allowed := findOrAdd(&into.plans, won.Name, choose.MaxPlans), d.Trial.FleetDose
-		if forLeader {
-			allowed = d.Trial.CellDose
-		}
-		p.version, p.wanted, p.allowed, p.costMs = won.Version, p.wanted+1, p.allowed+allowed, 0
-		p.apart = true
-		for _, stage := range won.Stages {
-			p.apart = p.apart && stage.Kind == pb.StageKind_STAGE_KIND_GATED && !stage.Reserved
-			p.costMs += stage.Cost.Seconds() * 1e3
+	for _, won := range d.Trial.Won {
+		if won.Plan != nil {
+			findOrAdd(&into.plans, won.Plan.Name, choose.MaxPlans).count(won, forLeader)
 		}
 	}
 	if !counts {
@@ -94,6 +92,18 @@ func (s *Slices) count(in *choose.Input, d *choose.Decision, t timing, forLeader
 		t.took = reply
 	}
 	e.times.Add(t.took)
+}
+
+func (p *slicePlan) count(won choose.Claim, forLeader bool) {
+	allowed := won.BesideCell
+	if forLeader {
+		allowed = won.BesideFleet
+	}
+	p.version, p.wanted, p.allowed, p.costMs, p.apart = won.Plan.Version, p.wanted+1, p.allowed+float64(allowed), 0, true
+	for _, stage := range won.Plan.Stages {
+		p.apart = p.apart && stage.Kind == pb.StageKind_STAGE_KIND_GATED && !stage.Reserved
+		p.costMs += stage.Cost.Seconds() * 1e3
+	}
 }
 
 func joinCells(a, b uint64) uint64 {

@@ -13,7 +13,6 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/client/choose"
-	"github.com/lanternfeed/ebb/internal/control/governor"
 	"github.com/lanternfeed/ebb/internal/control/meter"
 	"github.com/lanternfeed/ebb/internal/ops/config"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -57,12 +56,12 @@ type world struct {
 
 	// Knobs.
 	rate         float64
-	advised      bool // demand curves are drawn
+	spare        float64 // of a reserved core
+	advised      bool    // demand curves are drawn
 	cutOff       bool
 	oldSDK       bool                          // clients know of no toll, and no cuts
 	olderReports bool                          // clients count nothing but times by endpoint and know of no cuts, as in version 0.3
-	ungoverned   bool                          // the governor learns nothing, which leaves all harm to the limiter
-	clock        bool                          // leases carry one, so there are quiet periods
+	clock        bool                          // leases carry one, so there are trials and probes
 	hints        map[string]map[string]float64 // by segment and plan; nil for none
 	shard        func() string
 	segment      func() string
@@ -94,7 +93,7 @@ const (
 )
 
 func newWorld(t testing.TB, text string) *world {
-	w := &world{TB: t, random: rand.New(rand.NewPCG(1, 2)), rate: 1500, factor: map[string]float64{}, meters: map[Gate]*meter.Gate{}}
+	w := &world{TB: t, random: rand.New(rand.NewPCG(1, 2)), rate: 1500, spare: worldSpare, factor: map[string]float64{}, meters: map[Gate]*meter.Gate{}}
 	w.cfg = w.parse(text)
 	w.brain = New(w.cfg, nil, 0, 1)
 	for i := range time.Second / worldStep {
@@ -183,9 +182,6 @@ func (w *world) request(now mono.Time) {
 		w.decided(d)
 	}
 	ending := d.Reason
-	if ending == choose.Quiet {
-		w.sums["quiet"]++
-	}
 	if d.Plan != nil {
 		ending = w.ending(in, d)
 		for _, key := range []string{"attempts", d.Plan.Name, in.Segment, in.Segment + "/" + d.Plan.Name} {
@@ -243,6 +239,9 @@ func (w *world) exchange() {
 				e.Failed, e.Plans, e.ClientSeconds = 0, nil, 0
 			}
 		}
+		if w.olderReports {
+			r.Slices, r.InTrials = nil, 0
+		}
 		relay.AddClient(r)
 		c.reported = w.now
 	}
@@ -251,7 +250,7 @@ func (w *world) exchange() {
 			total := span * time.Duration(g.Cores)
 			usable := total
 			if p, _ := w.cfg.Pool(g.Pool); !p.Opportunistic {
-				usable = time.Duration(worldSpare * float64(total))
+				usable = time.Duration(w.spare * float64(total))
 			}
 			r := w.meter(g).Drain(span, total-usable, usable, g.Cores)
 			if w.stolen != nil {
@@ -266,9 +265,6 @@ func (w *world) exchange() {
 	if unixMs := time.Duration(w.now).Milliseconds(); w.clock {
 		w.brain.SetClock(w.now, unixMs)
 		c.SetClock(w.now, unixMs)
-	}
-	if w.ungoverned {
-		w.brain.scope = governor.NewScope(reportCovers)
 	}
 	report, began := relay.Drain(), time.Now()
 	w.brain.Report(w.now, report)
@@ -290,11 +286,11 @@ func (w *world) exchange() {
 			for _, p := range terms.Plans {
 				p.Toll = 0
 			}
-			terms.Cuts = nil
+			terms.Cuts, terms.Trial = nil, nil
 		}
 		if w.olderReports {
 			terms = proto.CloneOf(terms)
-			terms.Cuts = nil
+			terms.Cuts, terms.Trial = nil, nil
 		}
 		w.terms = choose.Compile(terms)
 	}
@@ -312,7 +308,7 @@ func (w *world) booked(pool string, cores float64) float64 {
 		if named(w.out.Terms.Pools, pool).Sharded {
 			overbook = overbookSharded
 		}
-		return cores * 1e3 * worldSpare * budget.Share * overbook
+		return cores * 1e3 * w.spare * budget.Share * overbook
 	}
 	return cores * 1e3 * w.out.Pools[pool].Share * overbookOpportunistic
 }
