@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/control/trial"
 	coin "github.com/lanternfeed/ebb/internal/harm"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -17,6 +18,8 @@ type cellTrial struct {
 	*trial.Runner
 	// offsets are by how many milliseconds the latest reports' clocks were ahead of the cell's.
 	offsets []int64
+	// sharedAt is when the gates were last told what hosts usually lose.
+	sharedAt mono.Time
 }
 
 func (c *Cell) newTrial(service string) cellTrial {
@@ -38,8 +41,9 @@ func (c *Cell) runTrial(h *harm) {
 		return
 	}
 	var losses []coin.Loss
-	if hosts := c.reservedHosts(); hosts != nil && !hosts.Unheard {
-		losses = []coin.Loss{{Name: "the time that hypervisors take from reserved hosts", Share: hosts.Stolen}}
+	if usual, ok := c.usualStolen(); ok {
+		c.shareStolen(t, usual)
+		losses = []coin.Loss{{Name: "the time that hypervisors take from reserved hosts", Share: usual}}
 	}
 	offset := slices.Sorted(slices.Values(t.offsets))[len(t.offsets)*3/4]
 	if t.Advance(time.Duration(c.now).Milliseconds()+offset, losses) && h.terms != nil {

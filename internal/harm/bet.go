@@ -78,8 +78,8 @@ func (t *Trial) placeBets(p *Phase) {
 		if s.bet.turn != nil { // Its last turn was cut short, perhaps because of its toss.
 			s.bet = bet{}
 		}
-		suspect := s.suspicion(&t.work)
-		if suspect.chance < 0.05 {
+		suspect := &s.suspect
+		if suspect.chance < 0.05 || !s.focused(&t.work) {
 			t.purse, s.bet = min(t.purse+s.bet.worth, mostPurse), bet{}
 			continue
 		}
@@ -124,6 +124,6 @@ func (t *Trial) followBets(p *Phase, tossed arm) {
 func (t *Trial) forfeit() {
 	t.turn = nil
 	for _, s := range t.signals {
-		s.bet = bet{}
+		s.bet, s.suspect = bet{}, suspicion{}
 	}
 }

@@ -38,23 +38,27 @@ func (t *Trial) design(now *Phase) Phase {
 		if p.Length == 1 && t.worst.size > gross/2 && doubt > 0.5 {
 			p.Off = grossOff
 		}
+		if t.cfg.Breaker {
+			hold = t.worst.hold
+		} else if doubt < gentleUnder {
+			p.Off /= 2
+		}
 		unsure := func(guilt float64) bool { return guilt > 0.1 && guilt < sure }
 		if p.Length == 1 && doubt > apartFrom && slices.ContainsFunc(t.worst.guilt, unsure) {
 			p.Apart = (1 - p.Off) * apartShare
 		}
-		if doubt > test.holdFrom {
-			hold = min(max(testNoises*t.worst.noise/t.worst.size, firstLevel), 1)
-		}
 		break
 	}
 	// A hold is lifted gradually, since the doubt may fall for only a moment.
-	t.hold = min(hold, t.hold*math.Exp2(1/holdDoubles))
+	if hold < t.hold {
+		t.lifts = max(holdDoubles, float64(p.Length)/2)
+	}
+	t.hold = min(hold, t.hold*math.Exp2(1/t.lifts))
 	if t.breaker.open {
 		p = Phase{Length: 1, Off: 1}
 	}
 	for _, each := range t.work.plans {
-		// Levels move in steps, since each change is a message to every client.
-		p.Plans = append(p.Plans, Level{each.Plan, math.Exp2(math.Round(3*math.Log2(each.Level*t.hold)) / 3)})
+		p.Plans = append(p.Plans, Level{each.Plan, math.Exp2(math.Round(stepsInOctave*math.Log2(each.Level*t.hold)) / stepsInOctave)})
 	}
 	return p
 }

@@ -8,6 +8,14 @@ import (
 // odds has a number for each size of effect of each exposure.
 type odds [][len(sizes)]float64
 
+func (all odds) scale(by float64) {
+	for i := range all {
+		for k := range sizes {
+			all[i][k] *= by
+		}
+	}
+}
+
 // A forecast predicts a signal from its past, with no harm and under each hypothesis.
 // It is only a model. A poor one costs power and tests, and never brings a wrong verdict.
 type forecast interface {
@@ -25,7 +33,11 @@ type forecast interface {
 }
 
 // observation is a signal's level in one slice. noise is its error beside the usual one, and zero if there was none to read.
-type observation struct{ level, noise float64 }
+type observation struct {
+	level, noise float64
+	// paused says that the machines lost far more time than usual in it. That explains a rise in latency, and has a signal of its own.
+	paused bool
+}
 
 // likelihood is Student's t with three degrees of freedom, but for a constant. The mean size of a miss is the root of spread.
 func likelihood(miss, spread float64) float64 {
@@ -85,13 +97,16 @@ func (f *latencyForecast) weigh(all odds, o observation, exposures []float64) {
 	none := likelihood(surprise, spread)
 	for i, x := range exposures {
 		change := x - f.doses[i].expect(f.carry)
+		f.doses[i].add(x, gain)
+		if i >= len(all) || f.seen <= 3 {
+			continue
+		}
 		for k, size := range sizes {
-			if effect := size * change; all[i][k] > 0 && f.seen > 3 {
+			if effect := size * change; all[i][k] > 0 {
 				// An effect's size is known only to a fifth.
 				all[i][k] *= temper(likelihood(surprise-effect, spread+effect*effect/25)/none, shapes[i%len(shapes)].trust)
 			}
 		}
-		f.doses[i].add(x, gain)
 	}
 	f.own.add(o.level, gain)
 }
@@ -125,9 +140,10 @@ func (f *latencyForecast) learn(o observation, exposures, effects []float64) {
 // lossForecast follows what the machines would lose by themselves, under each hypothesis. That moves by ratios, and is
 // never less than nothing. So a small loss beside much work clears that work, with no need of a coin.
 type lossForecast struct {
-	seen  float64
-	none  float64
-	under odds
+	seen float64
+	// none is the loss if there is no harm, and calm a slower mean of that.
+	none, calm float64
+	under      odds
 }
 
 func (f *lossForecast) restart(exposures []float64) {
@@ -150,25 +166,27 @@ func (f *lossForecast) rebase() {}
 func (f *lossForecast) learn(observation, []float64, []float64) {}
 
 func (f *lossForecast) noticeable(present float64) float64 {
-	return lossScale * (max(f.none-present, 0) + lossFloor)
+	return lossScale * (max(f.calm-present, 0) + lossFloor)
 }
 
 func (f *lossForecast) weigh(all odds, o observation, exposures []float64) {
 	f.seen++
-	level, gain := math.Log(o.level+lossFloor), max(lossGain, 1/f.seen)
-	follow := func(own *float64, effect float64) float64 {
+	level := math.Log(o.level + lossFloor)
+	follow := func(own *float64, effect, gain float64) float64 {
+		gain = max(gain, 1/f.seen)
 		expected := *own + effect + lossFloor
 		miss := level - math.Log(expected)
 		*own = max(expected*math.Exp(gain*miss)-effect-lossFloor, 0)
 		return likelihood(miss, lossScale*lossScale)
 	}
-	none := follow(&f.none, 0)
+	none := follow(&f.none, 0, lossGain)
+	follow(&f.calm, 0, calmGain)
 	for i, x := range exposures {
 		for k, size := range sizes {
 			if all[i][k] == 0 {
 				continue
 			}
-			if fits := follow(&f.under[i][k], size*x); f.seen > 2 {
+			if fits := follow(&f.under[i][k], size*x, lossGain); f.seen > 2 {
 				all[i][k] *= temper(fits/none, lossTrust)
 			}
 		}

@@ -44,7 +44,8 @@ func (t *Trial) judge() bool {
 	t.worst = suspicion{}
 	blame := make([]float64, len(t.work.plans))
 	for _, s := range t.signals {
-		suspect := s.suspicion(&t.work)
+		s.suspect = s.suspicion(&t.work)
+		suspect := s.suspect
 		if s.bet.worth >= 1 && suspect.chance >= sure {
 			t.convict(s, suspect)
 			return true
@@ -94,9 +95,9 @@ func (t *Trial) convict(s *signal, suspect suspicion) {
 		// Gross harm is convicted in a few tosses, which are too few to clear a plan that uses baseline's hosts.
 		switch guilt, hasty := suspect.guilt[i], suspect.size > gross && !p.apart; {
 		case guilt > likelyGuilt && !p.apart || guilt > sure || hasty:
-			p.convict(share, 1, evidence)
+			p.convict(share, t.hold, 1, evidence)
 		case guilt > leastGuilt:
-			p.convict(share, briefly, evidence)
+			p.convict(share, t.hold, briefly, evidence)
 		}
 	}
 	t.verdicts, t.tired, t.hold = t.verdicts+1, 0, 1

@@ -33,10 +33,10 @@ func (c *Cut) sound() bool {
 		(c.Strikes == 0 && c.Harmful == 0 || c.Strikes > 0 && within(c.Climb, 1, longestWait))
 }
 
-// convict leaves a plan some share of its level.
-func (p *plan) convict(share, patience float64, evidence string) {
+// convict leaves a plan some share of its level. It was found to harm at the share hold.
+func (p *plan) convict(share, hold, patience float64, evidence string) {
 	patience *= math.Exp2(float64(min(p.Strikes, mostDoublings)))
-	p.Harmful, p.Level, p.Evidence = p.Level, max(p.Level*share, leastLevel), evidence
+	p.Harmful, p.Level, p.Evidence = max(p.Level*hold, leastLevel), max(p.Level*min(share, hold*mildestCut), leastLevel), evidence
 	p.Floor = p.Level
 	p.Strikes, p.Rest, p.Climb = p.Strikes+1, firstRest*patience, firstClimb*patience
 }

@@ -39,6 +39,8 @@ type Loss struct {
 	// Name says who lost it and to what, such as "the time that hypervisors take".
 	Name  string
 	Share float64
+	// Peak is the most that any reading which covers the slice has shown.
+	Peak float64
 }
 
 // Times is a histogram, in rising order.
@@ -87,6 +89,13 @@ func (t *Trial) read(r *Reading) {
 	for _, s := range t.signals {
 		s.now = observation{}
 	}
+	var paused bool
+	for _, l := range r.Losses {
+		if s := t.signal(l.Name, loss, maxLosses); s != nil {
+			s.now = observation{level: l.Share / lossUnit, noise: 1}
+			paused = paused || l.Peak/lossUnit > pausedBy*s.watch.usual+pausedOver
+		}
+	}
 	for _, e := range r.Endpoints {
 		n := e.Times.count() + e.Failed
 		if n == 0 {
@@ -103,19 +112,14 @@ func (t *Trial) read(r *Reading) {
 		all.requests += max(0.05, 1/(all.seen+1)) * (n - all.requests)
 		noise, work := min(max(math.Sqrt(all.requests/n), 0.7), 3), max(e.Sizes, 1e-9)
 		ofAll, ofTail := e.levels(all.answered + failedBy)
-		all.now = observation{all.load.adjust(ofAll, work, e.LogSizes/n), noise}
+		all.now = observation{all.load.adjust(ofAll, work, e.LogSizes/n), noise, paused}
 		if all.requests >= leastForTail {
 			if slowest := t.signal(e.Name, tail, maxEndpoints); slowest != nil {
-				slowest.now = observation{slowest.load.adjust(ofTail, work, e.LogSizes/n), noise}
+				slowest.now = observation{slowest.load.adjust(ofTail, work, e.LogSizes/n), noise, paused}
 			}
 		}
 	}
 	t.weighEndpoints()
-	for _, l := range r.Losses {
-		if s := t.signal(l.Name, loss, maxLosses); s != nil {
-			s.now = observation{l.Share / lossUnit, 1}
-		}
-	}
 }
 
 // signal returns nil for one that there is no room for.

@@ -1,9 +1,6 @@
 package harm
 
-import (
-	"math"
-	"slices"
-)
+import "math"
 
 type kind uint8
 
@@ -35,7 +32,10 @@ type signal struct {
 	// odds are those of each size of effect of each exposure, against no harm at all.
 	odds       odds
 	usualSizes [len(sizes)]float64
-	bet        bet
+	// suspect is what they came to in the last slice, and rank its claim to be focused on.
+	suspect suspicion
+	rank    float64
+	bet     bet
 }
 
 func newSignal(name string, k kind) *signal {
@@ -66,7 +66,10 @@ func (s *signal) total() float64 {
 // stake moves a chance from all that is believed to new harm. If rise is not zero, that is to effects which would be of about that size now.
 func (s *signal) stake(w *work, chance, rise float64, shares byShape) {
 	weights, added := s.usualSizes, s.total()*chance/(1-chance)
-	for i, set := range w.sets {
+	for i, set := range w.sets[:len(s.odds)/len(shapes)] {
+		if !s.focused(w) {
+			set.prior = 1
+		}
 		if rise > 0 {
 			weights = sizesAround(1.3*min(rise, 1.5)/max(set.steady, leastLevel), 0.5)
 		}
@@ -107,18 +110,24 @@ func (s *signal) observe(w *work) (rise float64, slow bool) {
 	}
 	s.seen++
 	scale := s.forecast.noticeable(0)
-	if s.watch.note(s.now.level); s.watch.trouble() == 0 { // Trouble would pass for noise, in which nothing can be tested.
+	if !s.now.paused {
+		s.watch.note(s.now.level)
+	}
+	if s.watch.trouble() == 0 { // Trouble would pass for noise, in which nothing can be tested.
 		s.forecast.learn(s.now, w.exposures, effects)
 	}
 	s.forecast.weigh(s.odds, s.now, w.exposures)
 	s.forget(w)
 
-	if !w.running() {
+	if !w.running() || s.now.paused {
 		return 0, false
 	}
 	rise, view := s.watch.observe(s.now.level, scale, priors[s.kind].sigmas)
 	if rise > 0 && view == 0 {
 		s.forecast.rebase()
+	}
+	if s.kind != loss && s.watch.passed() {
+		s.odds.scale(passedOdds)
 	}
 	return rise, view == len(viewSpans)-1
 }
@@ -133,53 +142,3 @@ func (s *signal) forget(w *work) {
 	}
 	s.stake(w, 1/onset, 0, priors[s.kind].shapes)
 }
-
-// suspicion is what is believed of one signal, for plans at their present levels.
-type suspicion struct {
-	// chance is that of a harmful effect, and size its mean if there is one.
-	chance, size float64
-	// noise is the effect that a slice would just show.
-	noise float64
-	// doubt is the part of that chance that turns of each length could settle. It leaves out what is too small or too slow to show in them.
-	doubt [len(tests)]float64
-	// guilt is the chance that each plan has a part in it, if there is one.
-	guilt []float64
-}
-
-func (s *signal) suspicion(w *work) suspicion {
-	all, total := suspicion{guilt: make([]float64, len(w.plans))}, s.total()
-	for i := range s.odds {
-		set, lag := &w.sets[i/len(shapes)], i%len(shapes)
-		var chance float64
-		for k, o := range s.odds[i] {
-			if effect := sizes[k] * set.steady; effect > harmful {
-				chance, all.size = chance+o/total, all.size+o/total*effect
-				noise := s.forecast.noticeable(w.exposures[i] * sizes[k])
-				all.noise += o / total * noise
-				for l, test := range tests {
-					shown := effect * shapes[lag].shows(test.length) / noise
-					all.doubt[l] += o / total * min(shown*shown, 1) * math.Sqrt(s.say)
-				}
-			}
-		}
-		all.chance += chance
-		for _, plan := range set.plans {
-			all.guilt[plan] += chance
-		}
-	}
-	all.size, all.noise = ratio(all.size, all.chance), ratio(all.noise, all.chance)
-	for i := range all.guilt {
-		all.guilt[i] = ratio(all.guilt[i], all.chance)
-	}
-	return all
-}
-
-// shows is the part of an effect that one turn makes or undoes, on average.
-func (s *shape) shows(length float64) float64 {
-	if s.late {
-		return (length - 1) / length
-	}
-	return (length + 1) / (length + 1 + 2*s.lag)
-}
-
-func (s *suspicion) most() float64 { return slices.Max(s.doubt[:]) }

@@ -21,6 +21,10 @@ const (
 
 	// A trial watches at most so many of each.
 	maxPlans, maxEndpoints, maxLosses = 16, 32, 4
+	// All signals together tell about mostSets sets of plans apart. One that does so goes on until another has keepsFocus times its odds.
+	mostSets, keepsFocus = 96, 10
+	// Hypotheses with less chance than this are left out of a suspicion.
+	negligible = 1e-6
 	// What has not been heard of for forgetAfter is dropped, unless it is a plan under a cut.
 	forgetAfter = 300 * second
 )
@@ -41,11 +45,14 @@ type shape struct {
 	trust float64
 	// late says that the effect is that of the slice before. Only longer turns can show it.
 	late bool
+	// Work under the share knee of the present level does nothing.
+	knee float64
 }
 
 var shapes = [...]shape{
 	{lag: 0, drain: 10, trust: 1},
-	{lag: 0.4, drain: 0.2, trust: 1}, // a queue
+	{lag: 0.4, drain: 0.2, trust: 1},            // a queue
+	{lag: 0.4, drain: 0.2, trust: 1, knee: 0.5}, // one with room for some of the work
 	{lag: 0.4 * second, drain: 10, trust: 0.8},
 	{lag: 3 * second, drain: 10, trust: 0.3},
 	{late: true, trust: 1},
@@ -62,14 +69,16 @@ var priors = [...]struct {
 	sigmas float64
 	// Effects are lognormal.
 	size, sizeSigma float64
+	// A test lowers levels until the chance of an effect over holdNoises of the noise is under holdRisk.
+	holdNoises, holdRisk float64
 }{
-	body: {0.22, 0.05, 0.38, byShape{0.73, 0.1, 0.1, 0.05, 0.02}, byShape{0.68, 0.2, 0.08, 0.02, 0.02}, 3.5, 0.06, 1.5},
-	tail: {0.11, 0.03, 0.3, byShape{0.73, 0.1, 0.1, 0.05, 0.02}, byShape{0.68, 0.2, 0.08, 0.02, 0.02}, 4.8, 0.08, 1.5},
-	loss: {0.71, 0.15, 0.05, byShape{0.09, 0, 0.61, 0.3}, byShape{0.2, 0, 0.75, 0.05}, 3.5, 0.32, 0.55},
+	body: {0.22, 0.05, 0.38, byShape{0.73, 0.05, 0.05, 0.1, 0.05, 0.02}, byShape{0.68, 0.1, 0.1, 0.08, 0.02, 0.02}, 3.5, 0.06, 1.5, 1.7, 0.2},
+	tail: {0.11, 0.03, 0.3, byShape{0.73, 0.05, 0.05, 0.1, 0.05, 0.02}, byShape{0.68, 0.1, 0.1, 0.08, 0.02, 0.02}, 4.8, 0.08, 1.5, 1.7, 0.2},
+	loss: {0.71, 0.15, 0.05, byShape{0.09, 0, 0, 0.61, 0.3}, byShape{0.2, 0, 0, 0.75, 0.05}, 3.5, 0.32, 0.55, 2, 0.58},
 }
 
 // These are the shapes of a lasting rise, and of trouble that the breaker has cleared.
-var lastingShapes, clearedShapes = byShape{0.2, 0.1, 0.3, 0.4}, byShape{0.35, 0.55, 0.1, 0}
+var lastingShapes, clearedShapes = byShape{0.2, 0.05, 0.05, 0.3, 0.4}, byShape{0.3, 0.3, 0.3, 0.1, 0}
 
 const (
 	grewBy = 1.5
@@ -79,6 +88,8 @@ const (
 	lastingFrom = 0.5
 	// Gross trouble that ends while the breaker is open raises the chance by clearedStake.
 	clearedStake = 0.6
+	// A rise has passed once it is under the share passedAt of itself, and the odds are then multiplied by passedOdds.
+	passedAt, passedOdds = 0.3, 0.1
 	// Harm is expected to begin unannounced once in onset, and to pass in passes.
 	onset, passes = 2500.0 * second, 100.0 * second
 	// Symptoms count in full while there is no more than one in each symptomEvery, after the first mostSymptoms.
@@ -90,7 +101,11 @@ const (
 	// After a sudden rise, as from a step in load, the noise is taken to be rebasedScale times what it was.
 	latencyGain, rebasedScale = 0.08, 1.5
 	// Losses are compared by their ratios, with lossFloor added so that small ones are alike. Their readings overlap, so each counts as lossTrust of one.
-	lossGain, lossScale, lossTrust, lossFloor = 0.2, 0.43, 0.66, 0.042
+	lossGain, lossScale, lossTrust, lossFloor = 0.2, 0.43, 0.85, 0.042
+	// What a test could see goes by a slower mean, so that one long pause does not end it.
+	calmGain = 0.04
+	// A slice is paused if a reading is over pausedBy times the usual loss, and pausedOver more.
+	pausedBy, pausedOver = 2, 0.03 / lossUnit
 )
 
 // A test is a way to toss.
@@ -98,26 +113,27 @@ type test struct {
 	length, off float64
 	// It runs while the doubt that it could settle is over from.
 	from, tiredFrom float64
-	// With a doubt over holdFrom, levels are lowered until the effect would be testNoises of the noise.
-	holdFrom float64
 }
 
-// The shortest never holds, since a queue shows nothing under its capacity.
 var tests = [...]test{
-	{length: 1, off: 0.5, from: 0.23, tiredFrom: 0.64, holdFrom: math.Inf(1)},
-	{length: 4, off: 0.5, from: 0.44, tiredFrom: 0.47, holdFrom: 0.8},
-	{length: 23, off: 0.68, from: 0.55, tiredFrom: 0.45, holdFrom: 0.58},
+	{length: 1, off: 0.5, from: 0.23, tiredFrom: 0.64},
+	{length: 4, off: 0.5, from: 0.44, tiredFrom: 0.47},
+	{length: 23, off: 0.68, from: 0.55, tiredFrom: 0.45},
 }
 
 // How hard a trial tests.
 const (
 	// The shortest test is taken that could settle settlesMost of what the best could.
-	settlesMost, testNoises = 0.66, 2.0
+	settlesMost = 0.66
 	// Once the doubt is over apartFrom, the share apartShare of the turns that are not off tell plans apart.
 	// An effect of over half of gross is tested with the chance grossOff.
 	apartFrom, apartShare, grossOff = 0.6, 0.6, 0.6
-	// A hold is lifted by a factor of two in holdDoubles.
-	holdDoubles = 2.0 * second
+	// A scope with no breaker learns late that a test was needless, so it tests half as hard until the doubt is gentleUnder.
+	gentleUnder = 0.7
+	// Latency's effects under holdFrom are tested at whole levels. A hold is lifted by a factor of two in holdDoubles, or in half a turn if that is longer.
+	holdFrom, holdDoubles = 0.5, 0.3 * second
+	// Levels move in steps, since each change is a message to every client. A hold takes fewer than holdSteps of them.
+	stepsInOctave, holdSteps = 3, 13
 	// A test goes on until the doubt is under the share goesOn of what began it.
 	goesOn = 0.47
 	// As tests come to lose the share mostTired of the last tiredFor, the doubt that they need rises to tiredFrom.

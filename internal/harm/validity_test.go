@@ -52,7 +52,7 @@ func endure(n noise, seed uint64, slices int64) (verdicts int, lost float64) {
 		t.Observe(Reading{
 			Slice: slice, Plans: []Use{{Plan: "a", Wanted: 1, Allowed: 1}},
 			Endpoints: []Endpoint{{Name: "feed", Times: Times{{0.02 * math.Exp(level), 100}}, Sizes: 100}},
-			Losses:    []Loss{{"stolen time", min(0.02*math.Exp(level), 1)}},
+			Losses:    []Loss{{Name: "stolen time", Share: min(0.02*math.Exp(level), 1)}},
 		}, slice+3)
 	}
 	return t.Verdicts(), lost
@@ -88,13 +88,13 @@ func TestABetIsFairWhateverWasObserved(t *testing.T) {
 		s := newSignal("feed", kind(round%3))
 		s.restart(&w)
 		for range 10 {
-			s.now = observation{dice.ExpFloat64(), 1}
+			s.now = observation{level: dice.ExpFloat64(), noise: 1}
 			s.observe(&w)
 		}
 		exposures := make([][][]float64, p.arms())
 		s.open(&w)
 		for range p.Length {
-			s.bet.turn.observations = append(s.bet.turn.observations, observation{dice.ExpFloat64(), 1})
+			s.bet.turn.observations = append(s.bet.turn.observations, observation{level: dice.ExpFloat64(), noise: 1})
 			for a := range p.arms() {
 				before := w.exposures
 				if n := len(exposures[a]); n > 0 {

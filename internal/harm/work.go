@@ -129,7 +129,8 @@ func (w *work) expose(before []float64, phase *Phase, a arm) []float64 {
 		dose := w.share(&w.sets[s], func(i int, _ *plan) float64 { return doses[i] })
 		for k, shape := range shapes {
 			i := s*len(shapes) + k
-			after[i] = before[i] + max((dose-before[i])/(1+shape.lag), -shape.drain)
+			over := max(dose-shape.knee*w.sets[s].steady, 0) / (1 - shape.knee)
+			after[i] = before[i] + max((over-before[i])/(1+shape.lag), -shape.drain)
 			if shape.late {
 				after[i] = before[i-k]
 			}

@@ -4,6 +4,7 @@ package trial
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/oldguards"
@@ -17,8 +18,8 @@ const (
 	cellReports, fleetReports, longestHold = 300 * time.Millisecond, 1300 * time.Millisecond, 3 * time.Second
 	// A new schedule takes so long to reach the clients.
 	cellNews, fleetNews = 20 * time.Millisecond, 100 * time.Millisecond
-	// The fleet's coin does the routine work for all. A cell's is for when that has too little to go by.
-	cellRoutine, fleetRoutine = 0.002, 0.01
+	// The fleet's coin does the routine work for all.
+	fleetRoutine = 0.01
 	// After a longer pause, or a step of the clock, the slices between are not read.
 	longestPause = 25
 	// A plan that is cheap at the gates may be dear to something that has none.
@@ -46,7 +47,7 @@ type Runner struct {
 
 // ForCell returns a dispatcher's.
 func ForCell(seed uint64) *Runner {
-	return newRunner(harm.Config{Seed: seed | 2, Routine: cellRoutine, Breaker: true}, cellReports, cellNews)
+	return newRunner(harm.Config{Seed: seed | 2, Breaker: true}, cellReports, cellNews)
 }
 
 // ForFleet returns the leader's.
@@ -107,7 +108,7 @@ func (r *Runner) read(slice int64) harm.Reading {
 	if r.testing > 0.5 {
 		s = all
 	}
-	reading := harm.Reading{Slice: slice, Losses: r.losses[slice]}
+	reading := harm.Reading{Slice: slice, Losses: r.lossesOf(slice)}
 	delete(r.losses, slice)
 	for _, p := range s.Plans {
 		if r.counts(p) {
@@ -124,6 +125,19 @@ func (r *Runner) read(slice int64) harm.Reading {
 		reading.Endpoints = append(reading.Endpoints, harm.Endpoint{Name: e.Name, Times: meter.TimesOf(e.Times), Failed: float64(e.Failed), Sizes: e.Sizes, LogSizes: e.LogSizes})
 	}
 	return reading
+}
+
+// lossesOf takes each peak from the later readings too, since a pause shows in them only after it has ended.
+func (r *Runner) lossesOf(slice int64) []harm.Loss {
+	all := slices.Clone(r.losses[slice])
+	for i := range all {
+		for _, l := range slices.Concat(r.losses[slice], r.losses[slice+1], r.losses[slice+2]) {
+			if l.Name == all[i].Name {
+				all[i].Peak = max(all[i].Peak, l.Share)
+			}
+		}
+	}
+	return all
 }
 
 func (r *Runner) publish() {

@@ -204,11 +204,13 @@ func (r *run) read(n, next int) {
 		reading.Plans = append(reading.Plans, harm.Use{Plan: p.Name, Wanted: p.Declared * r.wanted(n), Allowed: 1, Apart: p.Name == "heavy"})
 	}
 	if !r.Fleet { // Gates read the last half second, each at its own time.
-		var share float64
-		for i, weight := range [...]float64{0.08, 0.24, 0.36, 0.24, 0.08} {
-			share += weight * r.stolen[max(n+1-i, 0)]
+		var shares [3]float64
+		for later := range shares {
+			for i, weight := range [...]float64{0.08, 0.24, 0.36, 0.24, 0.08} {
+				shares[later] += weight * r.stolen[max(n+later+1-i, 0)]
+			}
 		}
-		reading.Losses = []harm.Loss{{Name: "stolen time", Share: share}}
+		reading.Losses = []harm.Loss{{Name: "stolen time", Share: shares[0], Peak: slices.Max(shares[:])}}
 	}
 	if before := r.trial.Verdicts(); r.Fixed == nil {
 		if r.trial.Observe(reading, int64(next)); r.trial.Verdicts() > before {

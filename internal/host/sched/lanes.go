@@ -65,6 +65,7 @@ func (s *Scheduler) Hear(now mono.Time, id uint64, m *pb.ToGate) {
 	if m.Cancel != 0 {
 		s.jobs = slices.DeleteFunc(s.jobs, func(j *item) bool { return j.key == Key{id, m.Cancel} && s.abort(j) })
 	}
+	s.starved.hear(now, m.UsualStolen)
 	l.see(m.Cancel) // A job that comes by way of its client may be later than its cancellation.
 	if m.Job != nil && l.see(m.Job.Id) {
 		l.trip.Hear(now, mono.Time(m.Job.Sent))

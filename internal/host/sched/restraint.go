@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
-	"github.com/lanternfeed/ebb/internal/base/oldguards"
 )
 
 // This file, health.go and garbage.go hold the reasons for which a gate leaves a free core unused.
@@ -89,25 +88,36 @@ func (c *courtesy) observe(contended bool) {
 	}
 }
 
-// starvation follows the share of its machine's time that a hypervisor takes. The cell's
-// governor sees only the mean, in which a few starved machines are lost.
+// A loss stands out by what it has over standsOut times the cell's median.
+const standsOut = 2
+
+// starvation follows the share of its machine's time that a hypervisor takes, where that stands out.
+// The cell's trial sees only the mean, in which a few starved machines are lost.
 type starvation struct {
 	loss float64
 	at   mono.Time
 	// These are the latest readings.
 	stolen   float64
 	squeezed bool
+	// usual is what the cell's median host loses, as a dispatcher said at usualAt.
+	usual   float64
+	usualAt mono.Time
+}
+
+func (s *starvation) hear(now mono.Time, usual float32) {
+	if usual > 0 && usual <= 1 {
+		s.usual, s.usualAt = float64(usual), now
+	}
 }
 
 func (s *starvation) observe(now mono.Time, loss float64) {
 	keep := math.Exp(-now.Sub(s.at).Seconds() / starvedMemory.Seconds())
-	s.loss, s.at = keep*s.loss+(1-keep)*min(loss, starvedPause), now
-	s.stolen = loss
+	if s.stolen = loss; now.Sub(s.usualAt) < starvedMemory {
+		loss -= standsOut * s.usual
+	}
+	s.loss, s.at = keep*s.loss+(1-keep)*min(max(loss, -starvedPause), starvedPause), now
 }
 
 func (s *starvation) share() float64 {
-	if oldguards.On("nogatecut") {
-		return 1
-	}
 	return min(max((starvedFully-s.loss)/(starvedFully-starvedFrom), starvedShare), 1)
 }

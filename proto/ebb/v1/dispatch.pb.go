@@ -1472,7 +1472,9 @@ type ToGate struct {
 	// With blame: the plan that complains. Without it, the complaint counts against the whole gate.
 	BlamePlan string `protobuf:"bytes,5,opt,name=blame_plan,json=blamePlan,proto3" json:"blame_plan,omitempty"`
 	// The only field that a client may send. An empty one opens its connection.
-	Granted       *CallGrant `protobuf:"bytes,60,opt,name=granted,proto3" json:"granted,omitempty"`
+	Granted *CallGrant `protobuf:"bytes,60,opt,name=granted,proto3" json:"granted,omitempty"`
+	// The share of its time that the cell's median reserved host loses to a hypervisor. It is sent only while that matters.
+	UsualStolen   float32 `protobuf:"fixed32,80,opt,name=usual_stolen,json=usualStolen,proto3" json:"usual_stolen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1547,6 +1549,13 @@ func (x *ToGate) GetGranted() *CallGrant {
 		return x.Granted
 	}
 	return nil
+}
+
+func (x *ToGate) GetUsualStolen() float32 {
+	if x != nil {
+		return x.UsualStolen
+	}
+	return 0
 }
 
 // Job is one step, bound to a gate.
@@ -2398,7 +2407,7 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\bfixed_ns\x18\x01 \x03(\v2\x1f.ebb.v1.BatchCosts.FixedNsEntryR\afixedNs\x1a:\n" +
 	"\fFixedNsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xb5\x01\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xd8\x01\n" +
 	"\x06ToGate\x12\x1d\n" +
 	"\x03job\x18\x01 \x01(\v2\v.ebb.v1.JobR\x03job\x12\x16\n" +
 	"\x06cancel\x18\x02 \x01(\x04R\x06cancel\x12\x14\n" +
@@ -2406,7 +2415,8 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\x04ping\x18\x04 \x01(\bR\x04ping\x12\x1d\n" +
 	"\n" +
 	"blame_plan\x18\x05 \x01(\tR\tblamePlan\x12+\n" +
-	"\agranted\x18< \x01(\v2\x11.ebb.v1.CallGrantR\agranted\"\xb3\x05\n" +
+	"\agranted\x18< \x01(\v2\x11.ebb.v1.CallGrantR\agranted\x12!\n" +
+	"\fusual_stolen\x18P \x01(\x02R\vusualStolen\"\xb3\x05\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04pool\x18\x02 \x01(\tR\x04pool\x12\x14\n" +
