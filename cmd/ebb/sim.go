@@ -37,7 +37,7 @@ type labSimCmd struct {
 	Costs             string         `group:"Variants" enum:"measured,0.5" default:"measured" help:"What calls cost: as measured on the standard rig, or as release 0.5 assumed."`
 	NoDetection       bool           `group:"Variants" help:"Switch off the detection of dead and stalled gates."`
 	MaxHeld           uint16         `group:"Variants" placeholder:"N" help:"Have each client state room for so many held replies."`
-	NoQuietPeriods    bool           `group:"Variants" aliases:"no-spells" help:"Have no quiet periods and no safe start, so that harm outside the gates goes unseen."`
+	Unguarded         bool           `group:"Variants" aliases:"no-quiet-periods,no-spells" help:"Have no trials and no probes, so that harm outside the gates goes unseen."`
 	ClientMessageCost *time.Duration `group:"Variants" placeholder:"100us" help:"How long each message holds the core that clients share (default: as on the standard rig)."`
 	RandomFaults      int            `group:"Variants" placeholder:"N" help:"In place of the scenario's events, try N random schedules of faults, 40 s each."`
 	Duration          float64        `group:"Variants" placeholder:"S" help:"Run only the scenario's first seconds, or make each random schedule this long."`
@@ -94,7 +94,7 @@ func (c *labSimCmd) options(name string) (o sim.Options, err error) {
 	o = sim.Options{
 		Shape: c.shape(),
 		Out:   c.Out, Pairs: c.Pairs, ExactPairs: c.NoMore, Null: c.Null, Interleave: c.Interleave, NoDetection: c.NoDetection,
-		Costs: sim.Costs(c.Costs), NoQuietPeriods: c.NoQuietPeriods, FormCells: c.FormCells, MaxHeld: int(c.MaxHeld), ClientMessageCost: c.ClientMessageCost, RoundTrip: scenario.RoundTrip(c.RoundTrip),
+		Costs: sim.Costs(c.Costs), Unguarded: c.Unguarded, FormCells: c.FormCells, MaxHeld: int(c.MaxHeld), ClientMessageCost: c.ClientMessageCost, RoundTrip: scenario.RoundTrip(c.RoundTrip),
 	}
 	if err := o.RoundTrip.Validate(); err != nil {
 		return o, err

@@ -37,7 +37,7 @@ func timeDo(b *testing.B, c *ebb.Client, hint ebb.Hint) {
 	b.ReportAllocs()
 	b.RunParallel(func(p *testing.PB) {
 		req := ebb.Request{User: "someone", Hints: []ebb.Hint{hint}}
-		var attempts, tokens, skipped float64 // A quiet period or a ceiling skips the end of a decision.
+		var attempts, tokens, skipped float64 // A trial or a ceiling skips the end of a decision.
 		for i := 0; p.Next(); i++ {
 			if i%1024 == 0 { // Baselines that took no time would leave no cutoff, and so little to decide.
 				req.Start = time.Now().Add(-200 * time.Millisecond)

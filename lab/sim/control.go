@@ -15,8 +15,8 @@ import (
 // control is the control plane, which runs on one loop.
 type control struct {
 	*loop
-	noDetection, noQuietPeriods bool
-	zones                       []scenario.Zone
+	noDetection, unguarded bool
+	zones                  []scenario.Zone
 	// end is when the last request may be scheduled.
 	end mono.Time
 
@@ -37,7 +37,7 @@ type control struct {
 func (w *world) newControl(cfg *config.Config) *control {
 	f, l := w.fleet, w.newLoop(float64(w.fleet.AllClients()))
 	c := &control{
-		loop: l, zones: f.Zones, noDetection: w.NoDetection, noQuietPeriods: w.NoQuietPeriods, end: origin.Add(f.Scenario.DurationS.Duration()), resources: w.tables.resources.source(),
+		loop: l, zones: f.Zones, noDetection: w.NoDetection, unguarded: w.Unguarded, end: origin.Add(f.Scenario.DurationS.Duration()), resources: w.tables.resources.source(),
 		guards:   w.tables.guards.source(),
 		raft:     group{loop: l},
 		ledger:   ledger{group: group{loop: l}, estimator: uplift.New(cfg.Measure.MissingIsZero), readBacks: w.tables.readBacks.source()},

@@ -171,8 +171,8 @@ func (c *controller) renew(from *uplink, request *pb.RelayRequest) {
 	c.inOffice(func() {
 		unixMs := c.bornUnixMs + c.elapsed().Milliseconds()
 		known := unixMs
-		if c.control.noQuietPeriods {
-			known = 0 // A policy with no clock does not test the front ends.
+		if c.control.unguarded {
+			known = 0 // A policy with no clock runs no trial and no probes.
 		}
 		if c.leader.Hear(request) {
 			c.leader.Think(c.now)

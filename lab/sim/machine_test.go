@@ -11,7 +11,7 @@ import (
 	"github.com/lanternfeed/ebb/lab/scenario"
 )
 
-// Extra work's messages crowd the clients' machines, which no gate can see. The limiter
+// Extra work's messages crowd the clients' machines, which no gate can see. The trial
 // needs some seconds to find that out, so only the requests after the warm-up are judged.
 // onBusyClients returns a function that runs one half of a pair in which messages nearly fill the clients' cores.
 func onBusyClients(t *testing.T, pair int) func(arm raw.Arm, blind bool) (time.Duration, int) {
@@ -20,7 +20,7 @@ func onBusyClients(t *testing.T, pair int) func(arm raw.Arm, blind bool) (time.D
 	return func(arm raw.Arm, blind bool) (p99 time.Duration, enhanced int) {
 		w, err := newWorld(&Options{
 			Scenario: s, Shape: scenario.Shape{Hosts: scenario.StandardHosts}, Seed: s.Seed,
-			ClientMessageCost: &perMessage, NoQuietPeriods: blind, progress: &progress{},
+			ClientMessageCost: &perMessage, Unguarded: blind, progress: &progress{},
 		}, pair, arm, nil)
 		if err != nil {
 			t.Fatal(err)
@@ -59,16 +59,16 @@ func TestEveryStartOnBusyClientsKeepsP99(t *testing.T) {
 	}
 }
 
-func TestTheLimiterKeepsP99WhenClientsAreTheBottleneck(t *testing.T) {
+func TestTheTrialKeepsP99WhenClientsAreTheBottleneck(t *testing.T) {
 	slowtest.Sweep(t)
 	t.Parallel()
 	run := onBusyClients(t, 0)
 	control, _ := run(raw.Control, false)
 	limit := control * 11 / 10
 	if blind, _ := run(raw.Treated, true); blind <= limit {
-		t.Errorf("without quiet periods p99 is %v, within 10%% of %v, so this shows nothing", blind, control)
+		t.Errorf("unguarded, p99 is %v, within 10%% of %v, so this shows nothing", blind, control)
 	}
 	if guarded, enhanced := run(raw.Treated, false); guarded > limit || enhanced == 0 {
-		t.Errorf("with them p99 is %v against %v, and %d replies were enhanced", guarded, control, enhanced)
+		t.Errorf("guarded, p99 is %v against %v, and %d replies were enhanced", guarded, control, enhanced)
 	}
 }

@@ -46,7 +46,7 @@ func (c *client) aim() {
 
 // tellDispatcher follows every request that the meter has counted.
 func (c *client) tellDispatcher() {
-	if !c.cell.control.noQuietPeriods {
+	if !c.cell.control.unguarded {
 		c.route.Report(c.meter.ForDispatcher(c.now))
 	}
 }

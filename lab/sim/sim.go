@@ -55,8 +55,8 @@ type Options struct {
 	MaxHeld int
 	// RoundTrip is added to every link between two nodes.
 	RoundTrip scenario.RoundTrip
-	// NoQuietPeriods keeps the leader from testing the front ends, by quiet periods or as plans grow.
-	NoQuietPeriods bool
+	// Unguarded leaves out the trials and the probes, in cells and at the leader.
+	Unguarded bool
 	// FormCells has no process name its cell, so that Ebb forms them. Baseline keeps to the fleet's.
 	FormCells bool
 	// Progress, if set, is told the share of the pairs in hand that is simulated, a
@@ -164,8 +164,8 @@ func (o *Options) notes(f *scenario.Fleet) []string {
 	if o.FormCells {
 		notes = append(notes, "No process names its cell, so Ebb forms them.")
 	}
-	if o.NoQuietPeriods {
-		notes = append(notes, "There are no quiet periods, and no safe start.")
+	if o.Unguarded {
+		notes = append(notes, "There are no trials and no probes.")
 	}
 	return notes
 }

@@ -14,7 +14,7 @@ import (
 func stolenRun(t *testing.T, arm raw.Arm, fields string) (*world, []raw.Request) {
 	t.Helper()
 	s := parse(t, "duration_s: 8\nwarmup_s: 1\ntraffic: {load: 0.5}\nevents: [{at_s: 0, kind: steal, "+fields+"}]")
-	w, err := newWorld(&Options{Scenario: s, Shape: scenario.Shape{Hosts: 6}, NoQuietPeriods: true, progress: &progress{}}, 0, arm, nil)
+	w, err := newWorld(&Options{Scenario: s, Shape: scenario.Shape{Hosts: 6}, Unguarded: true, progress: &progress{}}, 0, arm, nil)
 	if err != nil {
 		t.Fatal(err)
 	}

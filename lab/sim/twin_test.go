@@ -14,7 +14,7 @@ func TestAnUnmodifiedServersJobsAreNeverCutShort(t *testing.T) {
 	t.Parallel()
 	jobs := func(yields string) (all, aborted int) {
 		s := parse(t, "duration_s: 7\nwarmup_s: 1\nservice: {yields: "+yields+"}")
-		w, err := newWorld(&Options{Scenario: s, Shape: scenario.Shape{Hosts: 6}, NoQuietPeriods: true, progress: &progress{}}, 0, raw.Treated, nil)
+		w, err := newWorld(&Options{Scenario: s, Shape: scenario.Shape{Hosts: 6}, Unguarded: true, progress: &progress{}}, 0, raw.Treated, nil)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -43,7 +43,7 @@ func newWorld(o *Options, pair int, arm raw.Arm, triggered scenario.Triggered) (
 		Pair: pair, Arm: arm, Mode: raw.Simulated, Null: o.Null && arm == raw.Treated, Seed: seed, Shape: fleet.Shape,
 		Triggered: maps.Clone(triggered), LedgerNodes: groupSize, Scenario: o.Scenario.Source, Notes: o.notes(fleet), RoundTrip: o.RoundTrip,
 		Interleaved: o.Interleave, LogsHeld: true,
-		Variant: raw.Variant(map[string]bool{"no-detection": o.NoDetection, "no-quiet-periods": o.NoQuietPeriods, "form-cells": o.FormCells, "max-held": o.MaxHeld > 0, "client-message-cost": o.ClientMessageCost != nil}, o.Config),
+		Variant: raw.Variant(map[string]bool{"no-detection": o.NoDetection, "unguarded": o.Unguarded, "form-cells": o.FormCells, "max-held": o.MaxHeld > 0, "client-message-cost": o.ClientMessageCost != nil}, o.Config),
 	}
 	w.net.delay, w.net.jitter = o.RoundTrip.OneWay()
 	w.net.costs = o.Costs.numbers()

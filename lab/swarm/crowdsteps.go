@@ -24,7 +24,7 @@ var crowdSteps = []step{
 	{"decay", "all controllers are killed", (*run).decay},
 }
 
-// idleFor is how long a service may go without attempting a plan. A quiet period is shorter.
+// idleFor is how long a service may go without attempting a plan. A routine turn of a trial is shorter.
 const idleFor = 3 * time.Second
 
 // sighting is the worst that was seen of the stand-ins in a step.

@@ -8,7 +8,7 @@ import (
 	"testing"
 )
 
-const decisions = `ebb/internal/(client/(choose|place|room)|host/(capacity|sched)|cost|harm|dispatch(/window)?|control/(advice|cells|census|directory|fanout|governor|leader|lease|market|meter|policy|renew|services)|value/uplift)`
+const decisions = `ebb/internal/(client/(choose|place|room)|host/(capacity|sched)|cost|harm|dispatch(/window)?|control/(advice|cells|census|directory|fanout|governor|leader|lease|market|meter|policy|renew|services|trial)|value/uplift)`
 
 var rules = []struct {
 	why            string
