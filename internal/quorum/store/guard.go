@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -14,6 +15,9 @@ import (
 )
 
 const tableSuffix, optionsPrefix = ".sst", "OPTIONS-"
+
+// retryPause keeps a failed database from filling a core until it is closed: pebble tries a failed flush again at once.
+const retryPause = 10 * time.Millisecond
 
 // guard turns the disk errors that pebble answers by ending the process into a
 // crash of the database alone. After the first, nothing more reaches the disk, so
@@ -69,6 +73,9 @@ func (g *guard) protect(o *pebble.Options) {
 func (g *guard) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := g.FS.Create(name, category)
 	if strings.HasSuffix(name, tableSuffix) {
+		if g.failed.Err() != nil {
+			time.Sleep(retryPause)
+		}
 		return file, err
 	}
 	if err != nil {

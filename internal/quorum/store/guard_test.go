@@ -7,7 +7,10 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
@@ -60,4 +63,28 @@ func TestRepairsDoNotLengthenTheFoldersName(t *testing.T) {
 			t.Fatalf("%s was replaced by %s", old, live)
 		}
 	}
+}
+
+// Time in a bubble passes only while nothing computes.
+func TestADatabaseWhoseDiskHasFailedWaitsToBeClosedWithoutSpinning(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var failing errorfs.Toggle
+		failing.Injector = errorfs.ErrInjected.If(errorfs.Writes)
+		var tries atomic.Int64
+		s := must(openTuned(errorfs.Wrap(vfs.NewMem(), &failing), func(o *pebble.Options) {
+			o.Experimental.SpanPolicyFunc = func([]byte) (pebble.SpanPolicy, []byte, error) {
+				tries.Add(1)
+				return pebble.SpanPolicy{}, nil, nil
+			}
+		}))
+		failing.On()
+		if grow(s) == nil {
+			t.Error("a failed disk took a write")
+		}
+		time.Sleep(time.Second)
+		if n := tries.Load(); n < 2 || n > 300 {
+			t.Errorf("it tried to write a table %d times in a second", n)
+		}
+		must(0, s.Close())
+	})
 }
