@@ -21,7 +21,11 @@ func Release(c net.Conn) error {
 
 // IsSilent reports whether a TCP connection is open, and has nothing to read. If it had, it is of no more use.
 func IsSilent(c net.Conn) (silent bool) {
-	raw, err := c.(syscall.Conn).SyscallConn()
+	socket, ok := c.(syscall.Conn)
+	if !ok {
+		return false
+	}
+	raw, err := socket.SyscallConn()
 	return err == nil && raw.Control(func(fd uintptr) {
 		_, err := syscall.Read(int(fd), make([]byte, 1))
 		silent = errors.Is(err, syscall.EAGAIN)

@@ -25,12 +25,12 @@ var (
 	errUnserved = errors.New("the backend answered with an error")
 )
 
-// httpBackend keeps no idle connection, since many servers leave a worker with each. It closes them
+// httpBackend keeps no idle connection to a backend that serves baseline, since many servers leave a worker with each. It closes them
 // itself: asked for "Connection: close", some servers would not say where their answers end.
 type httpBackend struct {
 	via          transport.Config
 	addr, health string
-	// kept is nil but for a twin's copy.
+	// kept is nil if the backend serves baseline.
 	kept *kept
 }
 

@@ -99,7 +99,7 @@ func New(cfg Config) (*Proxy, error) {
 	if err != nil {
 		return nil, err
 	}
-	if overHTTP, ok := b.(*httpBackend); ok && cfg.KeepsConnections != nil {
+	if overHTTP, ok := b.(*httpBackend); ok && (cfg.KeepsConnections != nil || cfg.Baseline == "" && cfg.Gate.KeepFree == 0) {
 		overHTTP.kept = &kept{allowed: cfg.KeepsConnections}
 	}
 	if cfg.Around != nil {

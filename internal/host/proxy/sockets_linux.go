@@ -90,7 +90,11 @@ func diagnose(fd int, request diagRequest) (answers []diagAnswer, err error) {
 
 // acknowledgeAtOnce keeps a backend that writes an answer in two parts from waiting 40 ms between them, as it would on a used connection.
 func acknowledgeAtOnce(c net.Conn) {
-	if raw, err := c.(syscall.Conn).SyscallConn(); err == nil {
+	socket, ok := c.(syscall.Conn)
+	if !ok {
+		return
+	}
+	if raw, err := socket.SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) { _ = syscall.SetsockoptInt(int(fd), syscall.IPPROTO_TCP, syscall.TCP_QUICKACK, 1) })
 	}
 }
