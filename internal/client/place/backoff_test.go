@@ -83,3 +83,23 @@ func TestTheLongestGapHealsWithinSeconds(t *testing.T) {
 		t.Fail()
 	}
 }
+
+func TestABusyClientRecoversFromOverloadWithinASecond(t *testing.T) {
+	const every, overload = ms / 2, 10 * time.Second
+	var b backoff
+	calm := mono.Time(time.Hour).Add(overload)
+	var lastRefused mono.Time
+	for now := calm.Add(-overload); now.Sub(calm) < overload; now = now.Add(every) {
+		switch {
+		case !b.admits(now):
+			lastRefused = now
+		case now < calm:
+			b.hear(now, 40*ms, func() float64 { return 1 })
+		default:
+			b.hear(now, 0, nil)
+		}
+	}
+	if took := lastRefused.Sub(calm); took < 0 || took > time.Second {
+		t.Errorf("it took %v", took)
+	}
+}
