@@ -59,6 +59,10 @@ func (ebbStrategy) Split(ctx context.Context, maxParts int, run PartFunc) ([]ran
 	return ebb.Split(ctx, maxParts, run)
 }
 
+func (ebbStrategy) SplitStage(ctx context.Context, stage Stage, maxParts int, run PartFunc) ([]ranking.Ranking, error) {
+	return ebb.SplitStage(ctx, stage.String(), maxParts, run)
+}
+
 func (ebbStrategy) Conn(ctx context.Context, stage Stage) grpc.ClientConnInterface {
 	return ebb.Stage(ctx, stage.String())
 }

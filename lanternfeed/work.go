@@ -97,9 +97,14 @@ func (w *Work) Light(ctx context.Context) (base ranking.Ranking, err error) {
 
 // Plan computes an extra plan's whole ranking, or fails. It waits for what it needs of baseline.
 func (w *Work) Plan(ctx context.Context, plan ranking.Plan, placer Placer) (whole ranking.Ranking, err error) {
-	parts, err := placer.Split(ctx, w.frontend.cfg.MaxParts, func(ctx context.Context, part, parts int) (ranking.Ranking, error) {
-		return w.part(ctx, plan, placer, part, parts)
-	})
+	var parts []ranking.Ranking
+	if splitter, ok := placer.(StageSplitter); ok && w.frontend.cfg.Backends.SplitsByStage(w.frontend.stages[plan]) {
+		parts, err = w.byStage(ctx, plan, splitter)
+	} else {
+		parts, err = placer.Split(ctx, w.frontend.cfg.MaxParts, func(ctx context.Context, part, parts int) (ranking.Ranking, error) {
+			return w.part(ctx, plan, placer, w.frontend.stages[plan], &list{}, part, parts)
+		})
+	}
 	if err != nil {
 		return whole, err
 	}
@@ -114,13 +119,13 @@ func (w *Work) Plan(ctx context.Context, plan ranking.Plan, placer Placer) (whol
 	return whole, nil
 }
 
-// part takes its share of the plan's candidates through every stage. Parts do not
+// part takes its share of the plan's candidates through some stages. Parts do not
 // wait for one another, so one slow call delays only its own part.
-func (w *Work) part(ctx context.Context, plan ranking.Plan, placer Placer, part, parts int) (scored ranking.Ranking, err error) {
-	var l list
+func (w *Work) part(ctx context.Context, plan ranking.Plan, placer Placer, stages []Stage, l *list, part, parts int) (scored ranking.Ranking, err error) {
 	job := w.job(plan, parts)
 	job.Part = uint32(part + 1)
-	stages := w.frontend.stages[plan]
+	all := w.frontend.stages[plan]
+	last := stages[len(stages)-1] == all[len(all)-1]
 	if chainer, ok := placer.(Chainer); ok && plan.IsDeep() && w.frontend.cfg.Backends.chains() {
 		embeds := w.Request.CandidateBytes > ranking.MinCandidateBytes
 		if stages, err = l.chain(ctx, chainer, job, w.Request.Extra(plan).Part(part, parts), stages, embeds, &scored); err != nil {
@@ -140,7 +145,7 @@ func (w *Work) part(ctx context.Context, plan ranking.Plan, placer Placer, part,
 		case Upstream:
 			err = l.fetchCandidates(ctx, host(), job, w.Request.Extra(plan).Part(part, parts))
 		case Feature:
-			err = w.extraFeatures(ctx, placer, job, &l)
+			err = w.extraFeatures(ctx, placer, job, l)
 		case scoringStage(plan):
 			scored, err = l.score(ctx, host(), job, stage, w.Request.CandidateBytes)
 		default: // a model that costs this plan time, but does not order its list
@@ -150,7 +155,9 @@ func (w *Work) part(ctx context.Context, plan ranking.Plan, placer Placer, part,
 			return scored, fmt.Errorf("%s, part %d of %d: %w", stage, part+1, parts, err)
 		}
 	}
-	w.arrivals[plan].note()
+	if last {
+		w.arrivals[plan].note()
+	}
 	return scored, nil
 }
 

@@ -23,11 +23,19 @@ type part struct {
 	answer *pb.ToClient
 }
 
+func (s *scope) stageNamed(name string) (stage int, err error) {
+	plan := s.attempt.place.Plan
+	if stage = slices.IndexFunc(plan.Stages, func(st choose.Stage) bool { return spelling.Same(st.Name, name) }); stage < 0 {
+		return 0, fmt.Errorf("ebb: plan %q has no stage %q in the configuration", plan.Name, name)
+	}
+	return stage, nil
+}
+
 func (p *part) add(stageName string, call *pb.LaneCall, carries []*pb.Carry) error {
 	plan := p.scope.attempt.place.Plan
-	stage := slices.IndexFunc(plan.Stages, func(s choose.Stage) bool { return spelling.Same(s.Name, stageName) })
-	if stage < 0 {
-		return fmt.Errorf("ebb: plan %q has no stage %q in the configuration", plan.Name, stageName)
+	stage, err := p.scope.stageNamed(stageName)
+	if err != nil {
+		return err
 	}
 	switch kind := plan.Stages[stage].Kind; {
 	case kind == choose.Store || kind == choose.Local:

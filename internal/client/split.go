@@ -16,9 +16,27 @@ func Split[P any](ctx context.Context, most int, part func(ctx context.Context, 
 	if whole == nil {
 		return nil, extra.Refuse(ctx, errOutsidePlan)
 	}
-	a := whole.attempt
-	parts := a.place.Parts(mono.Now(), most)
-	if a.client.script.Stub != nil {
+	return split(ctx, whole, whole.attempt.place.Parts(mono.Now(), most), most, part)
+}
+
+// SplitStage is Split, with as many parts as suit one stage.
+func SplitStage[P any](ctx context.Context, name string, most int, part func(ctx context.Context, part, parts int) (P, error)) ([]P, error) {
+	whole := scopeOf(ctx)
+	if whole == nil {
+		return nil, extra.Refuse(ctx, errOutsidePlan)
+	}
+	if whole.attempt.client.script.Stub != nil {
+		return Split(ctx, most, part)
+	}
+	stage, err := whole.stageNamed(name)
+	if err != nil {
+		return nil, extra.Refuse(ctx, err)
+	}
+	return split(ctx, whole, whole.attempt.place.PartsOf(mono.Now(), stage, most), most, part)
+}
+
+func split[P any](ctx context.Context, whole *scope, parts, most int, part func(ctx context.Context, part, parts int) (P, error)) ([]P, error) {
+	if whole.attempt.client.script.Stub != nil {
 		parts = max(most, 1)
 	}
 	return inParts(ctx, whole, parts, false, func(ctx context.Context, i int) (P, error) { return part(ctx, i, parts) })

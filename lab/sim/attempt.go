@@ -24,7 +24,9 @@ type attempt struct {
 	due     *alarm
 	ending  choose.Reason // Chosen until it is known
 
+	// The parts go as far as the stage until, where the work is split anew.
 	parts    []part
+	until    int
 	sent     []sent // by the dispatcher's number
 	arrived  int
 	lastPart mono.Time
@@ -75,9 +77,22 @@ func (a *attempt) start() {
 	}
 }
 
+// run splits the work from the stage until on, as lanternfeed.Work does.
 func (a *attempt) run() {
-	a.parts = make([]part, a.place.Parts(a.client.now, a.service.MaxParallelParts))
+	from, now, most, parts := a.until, a.client.now, a.service.MaxParallelParts, 1
+	if a.until, a.arrived = len(a.stages), 0; !a.client.cell.backends.SplitsByStage(a.stages) {
+		parts = a.place.Parts(now, most)
+	} else {
+		if a.stages[from] <= lanternfeed.Feature {
+			a.until = from + 1
+		}
+		if stage := a.declared(a.stages[a.until-1]); stage >= 0 {
+			parts = a.place.PartsOf(now, stage, most)
+		}
+	}
+	a.parts = make([]part, parts)
 	for i := range a.parts {
+		a.parts[i].next = from
 		a.advance(i)
 	}
 }
@@ -102,6 +117,10 @@ func (a *attempt) advance(i int) {
 	case p.next == len(a.stages):
 		a.arrived, a.lastPart = a.arrived+1, a.client.now
 		a.conclude()
+	case p.next == a.until:
+		if a.arrived++; a.arrived == len(a.parts) {
+			a.run()
+		}
 	case a.needsBaseline(p.next) && r.baseline.stage <= scenario.StageFeature:
 		p.waiting = true
 	case a.stages[p.next] == lanternfeed.Feature && a.service.FeatureHosts != scenario.Gated:

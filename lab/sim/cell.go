@@ -64,6 +64,7 @@ type shared struct {
 	costEvents scenario.Timeline
 	trace      *trace.Trace
 	costs      lanternfeed.Costs
+	backends   lanternfeed.Backends
 	stages     [scenario.NumPlans][]lanternfeed.Stage
 	off        bool
 	// barred says whether a request of that time is in an interleaved run's off second.

@@ -53,7 +53,7 @@ func newWorld(o *Options, pair int, arm raw.Arm, triggered scenario.Triggered) (
 	if arm == raw.Treated && o.Scenario.HasTriggers() && !o.Interleave {
 		w.watch, w.run.Triggered = new(scenario.Watch), scenario.Triggered{}
 	}
-	w.shared = shared{fleet: fleet, costs: feed.Costs(o.Scenario), off: o.Null || arm == raw.Control && !o.Interleave, hostsByName: map[string]*hostNode{}}
+	w.shared = shared{fleet: fleet, costs: feed.Costs(o.Scenario), backends: feed.Backends(o.Scenario), off: o.Null || arm == raw.Control && !o.Interleave, hostsByName: map[string]*hostNode{}}
 	w.barred = func(at time.Duration) bool { return !raw.Treats(arm, o.Interleave, at) }
 	for plan := range ranking.NumPlans {
 		w.stages[plan] = w.costs.Stages(plan)

@@ -92,3 +92,11 @@ func TestLargerRequestsAndShorterCutoffsGetNoFewerParts(t *testing.T) {
 		t.Errorf("%d parts for a tiny request, and %d for a huge one", few, many)
 	}
 }
+
+func TestAStageIsSplitForItsOwnCostAlone(t *testing.T) {
+	plan := &choose.Plan{Stages: []choose.Stage{{Cost: 6 * ms}, {Cost: 8 * ms, Kind: choose.AllShards, Sharded: true}, {Cost: 40 * ms}}}
+	o := &Order{Plan: plan, Size: 1, Cutoff: start.Add(20 * ms), Shards: make([]string, 8)}
+	if got := [...]int{o.Parts(start, 16), o.PartsOf(start, 0, 16), o.PartsOf(start, 1, 16), o.PartsOf(start, 2, 16)}; got != [...]int{1, 2, 1, 10} {
+		t.Errorf("the plan and its stages get %v parts", got)
+	}
+}

@@ -26,11 +26,21 @@ const leastBatched = 2
 // Parts is how many parts, up to most, the request's work is best split into. More
 // parts finish sooner and lose less when baseline cuts in, but each one costs frames.
 // All the parts of a sharded stage go to one host, so splitting it gains nothing. Nor should a store be read in parallel.
-func (o *Order) Parts(now mono.Time, most int) int {
+func (o *Order) Parts(now mono.Time, most int) int { return o.parts(now, most, o.Plan.Stages) }
+
+// PartsOf is Parts for the work of one stage alone.
+func (o *Order) PartsOf(now mono.Time, stage, most int) int {
+	return o.parts(now, most, o.Plan.Stages[stage:stage+1])
+}
+
+func (o *Order) parts(now mono.Time, most int, stages []choose.Stage) int {
 	var longest, usual time.Duration
-	share := lonePartShare
 	for _, st := range o.Plan.Stages {
-		if usual += st.Cost; !st.Sharded && st.Kind != choose.Store {
+		usual += st.Cost
+	}
+	share := lonePartShare
+	for _, st := range stages {
+		if !st.Sharded && st.Kind != choose.Store {
 			longest = max(longest, scale(st.Cost, o.Size))
 		}
 		if st.Kind == choose.AllShards { // Each part makes a call to every shard.
