@@ -8,7 +8,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
-	"github.com/lanternfeed/ebb/internal/base/oldguards"
 	"github.com/lanternfeed/ebb/internal/client/choose"
 	"github.com/lanternfeed/ebb/internal/control/governor"
 	"github.com/lanternfeed/ebb/internal/control/meter"
@@ -68,7 +67,6 @@ func (c *Cell) hearBaselines(h *harm, r *pb.ClientReport) {
 	}
 	if h.scope == nil {
 		h.inbox, h.scope, h.tails, h.steppedAt = meter.NewMerger(0), governor.NewCell(harmLag), tails{}, c.now
-		h.scope.OnlyHosts = oldguards.On("noprobes")
 		h.trial, h.asksUntil = c.newTrial(h.service), c.now.Add(askFor)
 	}
 	h.heardAt = c.now
@@ -94,11 +92,11 @@ func (c *Cell) govern(h *harm) {
 	report := h.inbox.Drain().GetClients()
 	endpoints := report.GetEndpoints()
 	c.followPlans(h, endpoints)
-	var hosts *governor.Hosts
-	if oldguards.On("hosts") {
-		hosts = c.reservedHosts()
+	step := governor.Step{Elapsed: elapsed, Covered: elapsed, Endpoints: endpoints, Tried: trial.Covers(report), Hosts: c.reservedHosts()}
+	if step.Hosts != nil {
+		step.Stolen = step.Hosts.Stolen
 	}
-	h.scope.Advance(governor.Step{Elapsed: elapsed, Covered: elapsed, Endpoints: endpoints, Tried: trial.Covers(report) && !oldguards.On("probes"), Hosts: hosts})
+	h.scope.Advance(step)
 
 	h.tails.learn(c.now, endpoints, c.busiest())
 	terms := &pb.CellTerms{Cuts: h.scope.Cuts(), Troubled: h.scope.Troubled(), Cutoffs: h.tails.tell(c.now), Trial: h.trial.Terms(), Verdicts: c.verdicts(&h.trial)}

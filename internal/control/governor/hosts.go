@@ -42,6 +42,8 @@ func (s *Scope) starvation(elapsed time.Duration, h *Hosts) sample {
 	loss := hostLoss{share: min(h.Stolen, squeezeLoss/2)}
 	if h.Squeezed {
 		loss.share = squeezeLoss
+	} else if s.tried {
+		loss.share = 0
 	}
 	if s.hosts.excess(sample{count: 1, sum: loss.share}, s.hosts.reference(), 0) > 0 {
 		s.hosts.ahead = stolenSpan / 2

@@ -21,10 +21,10 @@ type Scope struct {
 	hosts             *signal
 	losses            []hostLoss // the latest, oldest first
 	checksFirstLevels bool
-	// OnlyHosts leaves endpoints' latency and failures to the trial.
-	OnlyHosts bool
 	// tried is as in the latest step that had requests.
 	tried bool
+	// shaky is for how much longer any slowdown may be a hypervisor's doing.
+	shaky time.Duration
 	// credit is the time that probes for bystanders may still take.
 	credit time.Duration
 	// services has the latest step of each. It is nil except in [Across].
@@ -42,8 +42,10 @@ type Step struct {
 	Elapsed, Covered time.Duration
 	// Endpoints must have been through a [meter.Merger].
 	Endpoints []*pb.EndpointReport
-	// Tried says that a trial covers the requests. Slowdowns that are not gross are then left to it.
+	// Tried says that a trial covers the requests. Stolen time, and slowdowns that it can judge, are then left to it.
 	Tried bool
+	// Stolen is the share of reserved cores' time that hypervisors take.
+	Stolen float64
 	// Hosts is nil if the scope has no reserved hosts.
 	Hosts *Hosts
 }
@@ -56,6 +58,9 @@ func (s *Scope) Advance(step Step) (urgent bool) {
 	if len(step.Endpoints) > 0 {
 		s.tried = step.Tried
 	}
+	if s.shaky -= elapsed; step.Stolen > shakyFrom {
+		s.shaky = shakyFor
+	}
 	s.credit = min(s.credit+inSeconds(probeDuty*elapsed.Seconds()), s.lag)
 	for _, w := range s.works {
 		w.observe(elapsed, s.covered(w.at, step).Seconds(), s.lag)
@@ -63,7 +68,7 @@ func (s *Scope) Advance(step Step) (urgent bool) {
 	working := slices.ContainsFunc(s.works, (*work).active)
 	observe := func(g *signal, level sample) {
 		if g.probe == nil {
-			g.onlyGross = s.tried && g.kind == latency && !s.onTrial(g)
+			g.least = s.leastSlowdown(g)
 			g.observe(elapsed, level, working)
 		} else if g.followProbe(elapsed, level) {
 			s.judge(g)
@@ -82,12 +87,26 @@ func (s *Scope) Advance(step Step) (urgent bool) {
 		}
 	}
 	observe(s.hosts, s.starvation(elapsed, step.Hosts))
-	urgent = !s.OnlyHosts && s.checkFirstLevels() || urgent
+	urgent = s.checkFirstLevels() || urgent
 	for e, g := range s.signals() {
-		urgent = g.probe == nil && (e == nil || !s.OnlyHosts) && s.answer(e, g) || urgent
+		urgent = g.probe == nil && s.answer(e, g) || urgent
 	}
 	s.raise(step)
 	return urgent
+}
+
+// leastSlowdown is the least that begins a spell of a signal. A trial needs some tosses of its coin, for which gross trouble cannot wait.
+// But a hypervisor can cause that too, and end it just as a probe begins, so on a shaky machine only the coin counts.
+func (s *Scope) leastSlowdown(g *signal) float64 {
+	switch {
+	case !s.tried || g.kind != latency:
+		return 0
+	case s.shaky > 0:
+		return math.Inf(1)
+	case s.onTrial(g):
+		return 0
+	}
+	return gross
 }
 
 // file hands each endpoint and plan its report, and forgets those that are long out of use.
@@ -214,7 +233,7 @@ func (s *Scope) Deepest(plan string) float64 {
 
 // Troubled lists the endpoints whose trouble the scope is dealing with. One that has no plans can deal with none.
 func (s *Scope) Troubled() (names []string) {
-	if s.OnlyHosts || !slices.ContainsFunc(s.works, (*work).active) {
+	if !slices.ContainsFunc(s.works, (*work).active) {
 		return nil
 	}
 	for e, g := range s.signals() {

@@ -41,8 +41,8 @@ type signal struct {
 	ahead time.Duration
 	// unheard says that what it measures is still there, but cannot be read.
 	unheard bool
-	// onlyGross says that a slowdown begins no spell if a trial can judge it.
-	onlyGross bool
+	// least is the slowdown under which a trial is left to judge it.
+	least float64
 
 	spell *spell
 	probe *probe
@@ -221,7 +221,7 @@ func (s *signal) cover(like spell) {
 
 func (s *signal) followSpell() {
 	width := s.over(s.reference())
-	if width == 0 || s.spell == nil && s.onlyGross && s.isForTrial(width) {
+	if width == 0 || s.spell == nil && s.isForTrial(width) {
 		return
 	}
 	if s.spell == nil {
@@ -231,9 +231,10 @@ func (s *signal) followSpell() {
 	s.spell.peak = higher(s.spell.peak, s.window(s.spell.width, 0))
 }
 
-// isForTrial reports whether a slowdown can wait for some tosses of a coin. A gross one cannot, and a burst is over too soon.
+// isForTrial reports whether a slowdown is left to a trial. One in a burst is over too soon for that.
 func (s *signal) isForTrial(width int) bool {
-	return s.window(width, 0).mean()-s.reference().mean() < gross && s.window(2*width, 0).rate() <= lullRatio*s.recent.rate()
+	burst := s.window(2*width, 0).rate() > lullRatio*s.recent.rate()
+	return math.IsInf(s.least, 1) || s.least > 0 && !burst && s.window(width, 0).mean()-s.reference().mean() < s.least
 }
 
 func (s *signal) learn(block sample, working bool) {

@@ -3,11 +3,9 @@ package policy
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/base/oldguards"
 	"github.com/lanternfeed/ebb/internal/base/spelling"
 	"github.com/lanternfeed/ebb/internal/client/choose"
 	"github.com/lanternfeed/ebb/internal/control/governor"
@@ -27,7 +25,7 @@ func (b *Brain) govern(elapsed time.Duration, r *pb.ClientReport) {
 	}
 	b.fillForOlderClients(r)
 	covered := time.Duration(ratio(r.GetClientSeconds(), b.traffic.clients) * float64(time.Second))
-	s := governor.Step{Elapsed: elapsed, Covered: covered, Endpoints: r.GetEndpoints(), Tried: trial.Covers(r)}
+	s := governor.Step{Elapsed: elapsed, Covered: covered, Endpoints: r.GetEndpoints(), Tried: trial.Covers(r), Stolen: b.stolen()}
 	b.urgent = b.scope.Advance(s) || b.urgent
 	b.out.Step = new(b.scope.Shared(s))
 	b.cellCuts = keepLast(append(b.cellCuts, r.GetCuts()), int(reportCovers/step))
@@ -43,10 +41,7 @@ func (b *Brain) HoldForOthers(held governor.Held, urgent bool) {
 
 // fleetCuts returns the leader's cuts. Of two on one plan and endpoint, the deeper holds.
 func (b *Brain) fleetCuts() []*pb.CutStatus {
-	var all []*pb.CutStatus
-	if !oldguards.On("nofleet") {
-		all = b.scope.Cuts()
-	}
+	all := b.scope.Cuts()
 	for _, c := range b.forOthers.Cuts {
 		if i := slices.IndexFunc(all, func(own *pb.CutStatus) bool { return own.Plan == c.Plan && own.Endpoint == c.Endpoint }); i < 0 {
 			all = append(all, c)
@@ -69,9 +64,6 @@ func beginsRest(cuts, before []*pb.CutStatus) bool {
 // cutTo is the attempts a second that the leader's cuts leave a plan. Clients of version 0.3 obey
 // only its toll, so while it has any, a cut on one endpoint must hold on all.
 func (b *Brain) cutTo(p *plan) float64 {
-	if oldguards.On("nofleet") {
-		return math.Inf(1)
-	}
 	if p.olderFor > 0 {
 		return b.scope.Deepest(p.Name)
 	}
