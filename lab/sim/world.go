@@ -43,7 +43,7 @@ func newWorld(o *Options, pair int, arm raw.Arm, triggered scenario.Triggered) (
 		Pair: pair, Arm: arm, Mode: raw.Simulated, Null: o.Null && arm == raw.Treated, Seed: seed, Shape: fleet.Shape,
 		Triggered: maps.Clone(triggered), LedgerNodes: groupSize, Scenario: o.Scenario.Source, Notes: o.notes(fleet), RoundTrip: o.RoundTrip,
 		Interleaved: o.Interleave, LogsHeld: true,
-		Variant: raw.Variant(map[string]bool{"no-detection": o.NoDetection, "no-quiet-periods": o.NoQuietPeriods, "form-cells": o.FormCells, "max-held": o.MaxHeld > 0, "client-message-cost": o.ClientMessageCost != nil}, o.Config),
+		Variant: raw.Variant(map[string]bool{"no-detection": o.NoDetection, "unguarded": o.Unguarded, "form-cells": o.FormCells, "max-held": o.MaxHeld > 0, "client-message-cost": o.ClientMessageCost != nil}, o.Config),
 	}
 	w.net.delay, w.net.jitter = o.RoundTrip.OneWay()
 	w.net.costs = o.Costs.numbers()
@@ -53,7 +53,7 @@ func newWorld(o *Options, pair int, arm raw.Arm, triggered scenario.Triggered) (
 	if arm == raw.Treated && o.Scenario.HasTriggers() && !o.Interleave {
 		w.watch, w.run.Triggered = new(scenario.Watch), scenario.Triggered{}
 	}
-	w.shared = shared{fleet: fleet, costs: feed.Costs(o.Scenario), off: o.Null || arm == raw.Control && !o.Interleave, hostsByName: map[string]*hostNode{}}
+	w.shared = shared{fleet: fleet, costs: feed.Costs(o.Scenario), backends: feed.Backends(o.Scenario), off: o.Null || arm == raw.Control && !o.Interleave, hostsByName: map[string]*hostNode{}}
 	w.barred = func(at time.Duration) bool { return !raw.Treats(arm, o.Interleave, at) }
 	for plan := range ranking.NumPlans {
 		w.stages[plan] = w.costs.Stages(plan)
