@@ -36,7 +36,7 @@ func (s *signal) suspicion(w *work) suspicion {
 				shown := effect * shape.shows(test.length) / noise
 				all.doubt[l] += o * min(shown*shown, 1) * s.say
 			}
-			if s.kind == loss || effect > holdFrom && s.say == 1 {
+			if s.kind == loss || effect > leastHeld && s.say == 1 {
 				needs[shape.stepsDown(effect, priors[s.kind].holdNoises*noise)] += o
 			}
 		}
@@ -46,7 +46,7 @@ func (s *signal) suspicion(w *work) suspicion {
 		}
 	}
 	step := holdSteps - 1
-	for risk := needs[step]; step > 0 && risk < priors[s.kind].holdRisk; risk += needs[step] {
+	for risk := needs[step]; step > 0 && (risk < priors[s.kind].holdRisk || all.chance < priors[s.kind].holdFrom); risk += needs[step] {
 		step--
 	}
 	all.size, all.hold = ratio(all.size, all.chance), math.Exp2(-float64(step)/stepsInOctave)

@@ -69,12 +69,12 @@ var priors = [...]struct {
 	sigmas float64
 	// Effects are lognormal.
 	size, sizeSigma float64
-	// A test lowers levels until the chance of an effect over holdNoises of the noise is under holdRisk.
-	holdNoises, holdRisk float64
+	// Once the chance of harm is holdFrom, a test lowers levels until the chance of an effect over holdNoises of the noise is under holdRisk.
+	holdFrom, holdNoises, holdRisk float64
 }{
-	body: {0.22, 0.05, 0.38, byShape{0.73, 0.05, 0.05, 0.1, 0.05, 0.02}, byShape{0.68, 0.1, 0.1, 0.08, 0.02, 0.02}, 3.5, 0.06, 1.5, 1.7, 0.2},
-	tail: {0.11, 0.03, 0.3, byShape{0.73, 0.05, 0.05, 0.1, 0.05, 0.02}, byShape{0.68, 0.1, 0.1, 0.08, 0.02, 0.02}, 4.8, 0.08, 1.5, 1.7, 0.2},
-	loss: {0.71, 0.15, 0.05, byShape{0.09, 0, 0, 0.61, 0.3}, byShape{0.2, 0, 0, 0.75, 0.05}, 3.5, 0.32, 0.55, 2, 0.58},
+	body: {0.22, 0.05, 0.38, byShape{0.73, 0.05, 0.05, 0.1, 0.05, 0.02}, byShape{0.68, 0.1, 0.1, 0.08, 0.02, 0.02}, 3.5, 0.06, 1.5, 0, 1.7, 0.2},
+	tail: {0.11, 0.03, 0.3, byShape{0.73, 0.05, 0.05, 0.1, 0.05, 0.02}, byShape{0.68, 0.1, 0.1, 0.08, 0.02, 0.02}, 4.8, 0.08, 1.5, 0, 1.7, 0.2},
+	loss: {0.71, 0.15, 0.05, byShape{0.09, 0, 0, 0.61, 0.3}, byShape{0.2, 0, 0, 0.75, 0.05}, 3.5, 0.32, 0.55, 0.58, 2, 0.3},
 }
 
 // These are the shapes of a lasting rise, and of trouble that the breaker has cleared.
@@ -101,7 +101,7 @@ const (
 	// After a sudden rise, as from a step in load, the noise is taken to be rebasedScale times what it was.
 	latencyGain, rebasedScale = 0.08, 1.5
 	// Losses are compared by their ratios, with lossFloor added so that small ones are alike. Their readings overlap, so each counts as lossTrust of one.
-	lossGain, lossScale, lossTrust, lossFloor = 0.2, 0.43, 0.85, 0.042
+	lossGain, lossScale, lossTrust, lossFloor = 0.2, 0.43, 0.66, 0.042
 	// What a test could see goes by a slower mean, so that one long pause does not end it.
 	calmGain = 0.04
 	// A slice is paused if a reading is over pausedBy times the usual loss, and pausedOver more.
@@ -130,8 +130,8 @@ const (
 	apartFrom, apartShare, grossOff = 0.6, 0.6, 0.6
 	// A scope with no breaker learns late that a test was needless, so it tests half as hard until the doubt is gentleUnder.
 	gentleUnder = 0.7
-	// Latency's effects under holdFrom are tested at whole levels. A hold is lifted by a factor of two in holdDoubles, or in half a turn if that is longer.
-	holdFrom, holdDoubles = 0.5, 0.3 * second
+	// Latency's effects under leastHeld are tested at whole levels. A hold is lifted by a factor of two in holdDoubles, or in half a turn if that is longer.
+	leastHeld, holdDoubles = 0.5, 0.3 * second
 	// Levels move in steps, since each change is a message to every client. A hold takes fewer than holdSteps of them.
 	stepsInOctave, holdSteps = 3, 13
 	// A test goes on until the doubt is under the share goesOn of what began it.

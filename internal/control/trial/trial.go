@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/base/oldguards"
 	"github.com/lanternfeed/ebb/internal/control/meter"
 	"github.com/lanternfeed/ebb/internal/harm"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -65,9 +64,6 @@ func newRunner(cfg harm.Config, reports, news time.Duration) *Runner {
 
 // Hear takes a report, which may be nil.
 func (r *Runner) Hear(report *pb.ClientReport) {
-	if oldguards.On("none") {
-		return
-	}
 	r.inbox.Merge(report.GetSlices())
 	for _, s := range report.GetSlices() {
 		r.holdMs = max(r.holdMs, float64(min(s.CutoffMs, longestHold.Milliseconds())))
@@ -153,12 +149,7 @@ func (r *Runner) publish() {
 }
 
 // Terms returns the same pointer until they change.
-func (r *Runner) Terms() *pb.Trial {
-	if oldguards.On("none") {
-		return nil
-	}
-	return r.terms
-}
+func (r *Runner) Terms() *pb.Trial { return r.terms }
 
 // Save returns what a successor needs.
 func (r *Runner) Save() (all []*pb.TrialCut) {
