@@ -19,7 +19,7 @@ func (t *Trial) pay(p *Phase) {
 
 // design is the phase that suits the present doubt.
 func (t *Trial) design(now *Phase) Phase {
-	p, hold := Phase{Length: 1, Off: t.cfg.Routine}, 1.0
+	p := Phase{Length: 1, Off: t.cfg.Routine}
 	doubt := t.worst.most()
 	for i, test := range tests {
 		from, settles := test.from, t.worst.doubt[i]
@@ -38,27 +38,20 @@ func (t *Trial) design(now *Phase) Phase {
 		if p.Length == 1 && t.worst.size > gross/2 && doubt > 0.5 {
 			p.Off = grossOff
 		}
-		if t.cfg.Breaker {
-			hold = t.worst.hold
-		} else if doubt < gentleUnder {
+		if !t.cfg.Breaker && doubt < gentleUnder {
 			p.Off /= 2
 		}
 		unsure := func(guilt float64) bool { return guilt > 0.1 && guilt < sure }
-		if p.Length == 1 && doubt > apartFrom && slices.ContainsFunc(t.worst.guilt, unsure) {
+		if p.Length == 1 && doubt > apartFrom && t.hold.forLatency >= apartHold && slices.ContainsFunc(t.worst.guilt, unsure) {
 			p.Apart = (1 - p.Off) * apartShare
 		}
 		break
 	}
-	// A hold is lifted gradually, since the doubt may fall for only a moment.
-	if hold < t.hold {
-		t.lifts = max(holdDoubles, float64(p.Length)/2)
-	}
-	t.hold = min(hold, t.hold*math.Exp2(1/t.lifts))
 	if t.breaker.open {
 		p = Phase{Length: 1, Off: 1}
 	}
 	for _, each := range t.work.plans {
-		p.Plans = append(p.Plans, Level{each.Plan, math.Exp2(math.Round(stepsInOctave*math.Log2(each.Level*t.hold)) / stepsInOctave)})
+		p.Plans = append(p.Plans, Level{each.Plan, math.Exp2(math.Round(stepsInOctave*math.Log2(each.Level*t.hold.share())) / stepsInOctave)})
 	}
 	return p
 }

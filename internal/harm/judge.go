@@ -93,14 +93,15 @@ func (t *Trial) convict(s *signal, suspect suspicion) {
 	share := min(max(harmless/suspect.size, deepestCut), mildestCut)
 	for i, p := range t.work.plans {
 		// Gross harm is convicted in a few tosses, which are too few to clear a plan that uses baseline's hosts.
-		switch guilt, hasty := suspect.guilt[i], suspect.size > gross && !p.apart; {
-		case guilt > likelyGuilt && !p.apart || guilt > sure || hasty:
-			p.convict(share, t.hold, 1, evidence)
-		case guilt > leastGuilt:
-			p.convict(share, t.hold, briefly, evidence)
+		guilt := suspect.guilt[i]
+		if suspect.size > gross && !p.apart {
+			guilt = 1
+		}
+		if guilt > leastGuilt {
+			p.convict(share, t.hold.share(), min(guilt/likelyGuilt, 1), evidence)
 		}
 	}
-	t.verdicts, t.tired, t.hold = t.verdicts+1, 0, 1
+	t.verdicts, t.tired, t.hold = t.verdicts+1, 0, released()
 	s.bet.worth--
 	for _, s := range t.signals {
 		t.purse, s.watch.known = min(t.purse+s.bet.worth, mostPurse), s.watch.usual

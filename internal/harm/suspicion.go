@@ -1,16 +1,13 @@
 package harm
 
-import (
-	"math"
-	"slices"
-)
+import "slices"
 
 // suspicion is what is believed of one signal, for plans at their present levels.
 type suspicion struct {
 	// chance is that of a harmful effect, and size its mean if there is one.
 	chance, size float64
-	// hold is the greatest share of the levels that is unlikely to do more harm than a test needs to see.
-	hold float64
+	// noise is the effect that a slice would just show.
+	noise float64
 	// doubt is the part of that chance that turns of each length could settle. It leaves out what is too small or too slow to show in them.
 	doubt [len(tests)]float64
 	// guilt is the chance that each plan has a part in it, if there is one.
@@ -21,7 +18,6 @@ func (s *suspicion) most() float64 { return slices.Max(s.doubt[:]) }
 
 func (s *signal) suspicion(w *work) suspicion {
 	all, total := suspicion{guilt: make([]float64, len(w.plans))}, s.total()
-	var needs [holdSteps]float64
 	for i := range s.odds {
 		set, shape := &w.sets[i/len(shapes)], &shapes[i%len(shapes)]
 		var chance float64
@@ -36,20 +32,14 @@ func (s *signal) suspicion(w *work) suspicion {
 				shown := effect * shape.shows(test.length) / noise
 				all.doubt[l] += o * min(shown*shown, 1) * s.say
 			}
-			if s.kind == loss || effect > leastHeld && s.say == 1 {
-				needs[shape.stepsDown(effect, priors[s.kind].holdNoises*noise)] += o
-			}
+			all.noise += o * noise
 		}
 		all.chance += chance
 		for _, plan := range set.plans {
 			all.guilt[plan] += chance
 		}
 	}
-	step := holdSteps - 1
-	for risk := needs[step]; step > 0 && (risk < priors[s.kind].holdRisk || all.chance < priors[s.kind].holdFrom); risk += needs[step] {
-		step--
-	}
-	all.size, all.hold = ratio(all.size, all.chance), math.Exp2(-float64(step)/stepsInOctave)
+	all.size, all.noise = ratio(all.size, all.chance), ratio(all.noise, all.chance)
 	for i := range all.guilt {
 		all.guilt[i] = ratio(all.guilt[i], all.chance)
 	}
@@ -62,10 +52,4 @@ func (s *shape) shows(length float64) float64 {
 		return (length - 1) / length
 	}
 	return (length + 1) / (length + 1 + 2*s.lag)
-}
-
-// stepsDown is how far levels can be lowered with an effect still as large as visible. It is the wait that follows the dose, and not its logarithm.
-func (s *shape) stepsDown(effect, visible float64) int {
-	share := s.knee + (1-s.knee)*math.Expm1(max(visible, harmful))/math.Expm1(effect)
-	return int(min(max(-stepsInOctave*math.Log2(share), 0), holdSteps-1))
 }

@@ -41,8 +41,7 @@ type Trial struct {
 	broke bool
 	// tired is the share of the work that tests have lately lost.
 	tired float64
-	// hold is the share of their levels that plans are tested at, and lifts the time in which that may double.
-	hold, lifts float64
+	hold  hold
 	// worst is the latest suspicion of the signal that is most in doubt.
 	worst suspicion
 	// turn has the exposures of each slice of the present turn, under each arm. It is nil if no bet rides on that.
@@ -53,7 +52,7 @@ type Trial struct {
 // New returns a trial that knows of no plans.
 func New(cfg Config) *Trial {
 	return &Trial{
-		cfg: cfg, hold: 1, lifts: holdDoubles, purse: mostPurse, credit: mostCredit, symptoms: mostSymptoms, breaker: breaker{credit: mostOpen},
+		cfg: cfg, hold: released(), purse: mostPurse, credit: mostCredit, symptoms: mostSymptoms, breaker: breaker{credit: mostOpen},
 		schedule: Schedule{cfg.Seed, []Phase{{Length: 1, Off: cfg.Routine}}},
 	}
 }
@@ -88,6 +87,7 @@ func (t *Trial) Observe(r Reading, next int64) (changed bool) {
 	t.believe()
 	t.work.endSlice()
 	convicted := t.judge()
+	t.seekHold()
 	t.pay(phase)
 	return t.plan(max(next, r.Slice+1), convicted) || changed
 }

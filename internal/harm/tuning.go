@@ -69,12 +69,10 @@ var priors = [...]struct {
 	sigmas float64
 	// Effects are lognormal.
 	size, sizeSigma float64
-	// Once the chance of harm is holdFrom, a test lowers levels until the chance of an effect over holdNoises of the noise is under holdRisk.
-	holdFrom, holdNoises, holdRisk float64
 }{
-	body: {0.22, 0.05, 0.38, byShape{0.73, 0.05, 0.05, 0.1, 0.05, 0.02}, byShape{0.68, 0.1, 0.1, 0.08, 0.02, 0.02}, 3.5, 0.06, 1.5, 0, 1.7, 0.2},
-	tail: {0.11, 0.03, 0.3, byShape{0.73, 0.05, 0.05, 0.1, 0.05, 0.02}, byShape{0.68, 0.1, 0.1, 0.08, 0.02, 0.02}, 4.8, 0.08, 1.5, 0, 1.7, 0.2},
-	loss: {0.71, 0.15, 0.05, byShape{0.09, 0, 0, 0.61, 0.3}, byShape{0.2, 0, 0, 0.75, 0.05}, 3.5, 0.32, 0.55, 0.58, 2, 0.3},
+	body: {0.22, 0.05, 0.38, byShape{0.73, 0.05, 0.05, 0.1, 0.05, 0.02}, byShape{0.68, 0.1, 0.1, 0.08, 0.02, 0.02}, 3.5, 0.06, 1.5},
+	tail: {0.11, 0.03, 0.3, byShape{0.73, 0.05, 0.05, 0.1, 0.05, 0.02}, byShape{0.68, 0.1, 0.1, 0.08, 0.02, 0.02}, 4.8, 0.08, 1.5},
+	loss: {0.71, 0.15, 0.05, byShape{0.09, 0, 0, 0.61, 0.3}, byShape{0.2, 0, 0, 0.75, 0.05}, 3.5, 0.32, 0.55},
 }
 
 // These are the shapes of a lasting rise, and of trouble that the breaker has cleared.
@@ -88,8 +86,6 @@ const (
 	lastingFrom = 0.5
 	// Gross trouble that ends while the breaker is open raises the chance by clearedStake.
 	clearedStake = 0.6
-	// A rise has passed once it is under the share passedAt of itself, and the odds are then multiplied by passedOdds.
-	passedAt, passedOdds = 0.3, 0.1
 	// Harm is expected to begin unannounced once in onset, and to pass in passes.
 	onset, passes = 2500.0 * second, 100.0 * second
 	// Symptoms count in full while there is no more than one in each symptomEvery, after the first mostSymptoms.
@@ -130,16 +126,26 @@ const (
 	apartFrom, apartShare, grossOff = 0.6, 0.6, 0.6
 	// A scope with no breaker learns late that a test was needless, so it tests half as hard until the doubt is gentleUnder.
 	gentleUnder = 0.7
-	// Latency's effects under leastHeld are tested at whole levels. A hold is lifted by a factor of two in holdDoubles, or in half a turn if that is longer.
-	leastHeld, holdDoubles = 0.5, 0.3 * second
-	// Levels move in steps, since each change is a message to every client. A hold takes fewer than holdSteps of them.
-	stepsInOctave, holdSteps = 3, 13
+	// Levels move in steps, since each change is a message to every client.
+	stepsInOctave = 3
 	// A test goes on until the doubt is under the share goesOn of what began it.
 	goesOn = 0.47
 	// As tests come to lose the share mostTired of the last tiredFor, the doubt that they need rises to tiredFrom.
 	mostTired, tiredFor = 0.26, 25.0 * second
 	// Tests of what has not been convicted take at most mostCredit slices of work, and then the share creditRate.
 	mostCredit, creditRate = 90.0 * second, 0.06
+)
+
+// How far a test lowers levels.
+const (
+	// Latency's effects over leastHeld are tested at a level that makes them leastVisible, or visibleNoises of the noise.
+	leastHeld, leastVisible, visibleNoises = 0.5, 0.3, 2.0
+	// A level that has shown one stays for holdRests, and then doubles in holdDoubles.
+	holdRests, holdDoubles = 1.5 * second, 1.0 * second
+	apartHold              = 1.0
+	nearDoubles            = 3.0 * second
+	// With a doubt over lossHoldFrom, a loss is tested at a level that would make it lossNoises of the noise. That doubles in lossHoldDoubles at most.
+	lossHoldFrom, lossNoises, lossHoldDoubles = 0.58, 2.0, 2.0 * second
 )
 
 // What a verdict takes.
@@ -163,8 +169,8 @@ const (
 	// A convicted plan rests for firstRest, and then takes firstClimb to regain the harmful level. Each repeat doubles both, up to mostDoublings times.
 	firstRest, firstClimb, mostDoublings = 20.0 * second, 60.0 * second, 4
 	longestWait                          = firstClimb * (1 << mostDoublings)
-	// One whose guilt is under leastGuilt is spared, and one under likelyGuilt takes the share briefly of those times.
-	leastGuilt, likelyGuilt, briefly = 0.15, 0.7, 0.2
+	// One whose guilt is under leastGuilt is spared, and one under likelyGuilt waits for less.
+	leastGuilt, likelyGuilt = 0.15, 0.7
 	// One that is growing back retreats when the doubt of it passes retreatFrom.
 	retreatFrom = 0.55
 	// It grows only while the chance that it does harm is under regrowUnder, even if no test could show that.

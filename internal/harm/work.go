@@ -139,6 +139,14 @@ func (w *work) expose(before []float64, phase *Phase, a arm) []float64 {
 	return after
 }
 
+// dose is the share of the work that it could have had which the present slice had.
+func (w *work) dose() float64 {
+	if len(w.sets) == 0 {
+		return 0
+	}
+	return ratio(w.exposures[0], w.sets[0].steady)
+}
+
 // running reports whether the present slice had most of the work that it could have had.
 func (w *work) running() bool { return len(w.sets) > 0 && w.exposures[0] >= 0.6*w.sets[0].steady }
 
