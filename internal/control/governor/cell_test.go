@@ -31,6 +31,8 @@ type cell struct {
 	gone int
 	// closed says that the plans have no hosts, so that no request wins them.
 	closed bool
+	// tried says that a trial covers the requests.
+	tried bool
 	// share is how much of its wantedRate each plan had in the last step.
 	share map[string]float64
 
@@ -61,9 +63,12 @@ func (c *cell) run(d time.Duration) outcome {
 }
 
 func (c *cell) step() {
-	s := Step{Elapsed: cellStep, Covered: cellStep, Endpoints: []*pb.EndpointReport{c.report("home", 200-c.gone), c.report("other", 20)}}
+	s := Step{Elapsed: cellStep, Covered: cellStep, Tried: c.tried, Endpoints: []*pb.EndpointReport{c.report("home", 200-c.gone), c.report("other", 20)}}
 	if c.hosts != nil {
 		s.Hosts = c.hosts()
+	}
+	if s.Hosts != nil {
+		s.Stolen = s.Hosts.Stolen
 	}
 	for _, plan := range plans {
 		const wanted = wantedRate / 4
