@@ -34,6 +34,11 @@ func GuardsOf(at time.Duration, status *ebbv1.PolicyStatus) (rows []Guard) {
 	if limit := status.GetLimit(); limit > 0 && limit < 1 {
 		rows = append(rows, Guard{At: at, Name: "operator", Evidence: fmt.Sprintf("Extra work is limited to %.0f%% of spare capacity.", 100*limit)})
 	}
+	for _, r := range status.GetResources() {
+		if r.GetHarmed() && r.GetShard() == "" {
+			rows = append(rows, Guard{At: at, Name: "pool slowed", Where: "pool " + r.GetPool(), Evidence: fmt.Sprintf("Its share was cut to %.0f%%.", 100*r.GetShare())})
+		}
+	}
 	for _, cut := range status.GetCuts() {
 		var where []string
 		if cut.GetCell() != "" {

@@ -23,7 +23,7 @@ func (b *Brain) Belongings() *pb.Belongings {
 	all := &pb.Belongings{Plans: b.accounts.save(), Withdrawals: b.values.withdrawn.save(b.plans), Governor: b.scope.Save(), Features: b.featureTerms()}
 	all.Governor.Cuts = b.withOthers(all.Governor.Cuts)
 	for _, p := range b.pools {
-		all.Pools = append(all.Pools, &pb.SavedPool{Name: p.Name, Surplus: p.surplusShare, FullReadNs: int64(p.store.fullRead)})
+		all.Pools = append(all.Pools, &pb.SavedPool{Name: p.Name, Share: p.share, Cut: p.cut, Surplus: p.surplusShare, FullReadNs: int64(p.store.fullRead)})
 	}
 	return all
 }
@@ -152,7 +152,7 @@ func (b *Brain) Merge(now mono.Time, more *pb.Belongings) {
 	}
 	b.unshelveCuts()
 	b.restoreLevels()
-	b.restrain(more)
+	b.restrain(now, more)
 	b.traffic.features.Adopt(now, more.Features)
 	if b.stale = true; len(more.Withdrawals) > 0 {
 		b.command(now, true)
@@ -160,7 +160,7 @@ func (b *Brain) Merge(now mono.Time, more *pb.Belongings) {
 }
 
 // restrain adds withdrawals and cuts to those that the service has. A cut holds only for the version that it was made for.
-func (b *Brain) restrain(by *pb.Belongings) {
+func (b *Brain) restrain(now mono.Time, by *pb.Belongings) {
 	for _, w := range by.Withdrawals {
 		b.values.withdrawn.merge(w)
 	}
@@ -172,6 +172,8 @@ func (b *Brain) restrain(by *pb.Belongings) {
 	for _, p := range b.pools {
 		saved := named(by.Pools, p.Name)
 		p.store.fullRead = max(p.store.fullRead, time.Duration(saved.GetFullReadNs()))
-		p.surplusShare = cmp.Or(p.surplusShare, saved.GetSurplus())
+		if p.surplusShare = cmp.Or(p.surplusShare, saved.GetSurplus()); saved.GetCut() && saved.Share < p.share {
+			p.limiter = limiter{max(saved.Share, minShare), true, now}
+		}
 	}
 }

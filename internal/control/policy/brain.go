@@ -164,7 +164,7 @@ func (b *Brain) SetConfig(now mono.Time, cfg *config.Config) {
 	b.cfg, b.market = cfg, nil
 	b.traffic.configure(cfg.Segments)
 	b.values.missingAtRandom = cfg.Measure.MissingAtRandom
-	b.pools = reconfigure(b.pools, cfg.Pools, (*pool).adopt, newPool)
+	b.pools = reconfigure(b.pools, cfg.Pools, (*pool).adopt, func(c config.Pool) *pool { return newPool(now, c) })
 	b.caps = reconfigure(b.caps, cfg.Caps, (*capState).adopt, newCap)
 	before := b.plans
 	b.plans = reconfigure(b.plans, cfg.Plans, (*plan).adopt, newPlan)
@@ -287,6 +287,7 @@ func (b *Brain) learn(now mono.Time, elapsed time.Duration) {
 	for _, p := range b.pools {
 		p.learnQueued()
 	}
+	b.limitHarm(now, elapsed, r)
 	b.govern(elapsed, r.GetClients())
 	for _, c := range b.caps {
 		c.learn(elapsed, r)
@@ -326,7 +327,7 @@ func (b *Brain) publish(now mono.Time) {
 	}
 	b.out.Pools, b.out.Caps = map[string]Budget{}, map[string]float64{}
 	for _, p := range b.pools {
-		b.out.Pools[p.Name] = Budget{Share: b.allowed(), Opportunistic: p.Opportunistic}
+		b.out.Pools[p.Name] = Budget{Share: min(p.share, b.allowed()), Opportunistic: p.Opportunistic}
 	}
 	for _, c := range b.caps {
 		b.out.Caps[c.Name] = c.PerSecond

@@ -17,10 +17,13 @@ import (
 
 const second = time.Second
 
-// settled returns a world 8 s after a cold start, with no tick to come.
+// settled returns a world 8 s after a cold start, with no tick to come and shares that move only after a cut.
 func settled(t testing.TB, text string) *world {
 	w := newWorld(t, text)
-	w.brain.tickAt, w.spare = mono.Time(time.Hour), 0.8*worldSpare
+	w.brain.tickAt = mono.Time(time.Hour)
+	for _, p := range w.brain.pools {
+		p.moved = w.brain.tickAt
+	}
 	w.run(8 * second)
 	return w
 }
@@ -186,7 +189,7 @@ func TestCapLimitAndStop(t *testing.T) {
 		t.Errorf("a limit gave cut %v and %+v", w.out.Cut, w.out.Pools)
 	}
 	sums := w.run(10 * second)
-	w.within("limited use", (sums["web"]+sums["spot"])/(0.1*(5000+16000*w.spare)), 0.7, 1.1)
+	w.within("limited use", (sums["web"]+sums["spot"])/(0.1*(5000+16000*worldSpare)), 0.7, 1.1)
 	w.blames("big", "limit", "spot", 0.5)
 
 	w.brain.SetLimit(w.now, 1)

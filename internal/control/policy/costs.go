@@ -112,7 +112,7 @@ func (b *Brain) learnCosts(i int, elapsed time.Duration, r *pb.Report) {
 	ran := slices.ContainsFunc(work, measuredWork.ran)
 	pricedOut := !ran && p.Mode >= pb.PlanMode_PLAN_MODE_DARK && b.traffic.sinceRequest <= 2*step && b.market.PricesOut(i)
 	trusted := costTrusted
-	if !math.IsInf(b.cutTo(p), 1) {
+	if !math.IsInf(b.cutTo(p), 1) || slices.ContainsFunc(b.pools, func(on *pool) bool { return on.cut && p.runsOn(on.Name) }) {
 		trusted = costTrustedInCut
 	}
 	for j := range work {

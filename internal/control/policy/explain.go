@@ -334,6 +334,8 @@ func (b *Brain) dearest(p int, zone string, item market.Item) cause {
 		return b.storeCause(pool)
 	case item.DearShard != nil:
 		return cause{"shard", pool.Name + "/" + *item.DearShard, "Shard %s is fuller than the others."}
+	case pool.cut:
+		return cause{"pool", pool.Name, "The budget of pool %s was cut, because extra work slowed baseline there."}
 	case pool.holdsBack():
 		return cause{"gates", pool.Name, heldBackText}
 	}

@@ -65,10 +65,15 @@ func (b *Brain) restore(now mono.Time, s *pb.PolicyState) {
 	b.handover = &handover{saved: s, began: now}
 	b.tickAt = now.Add(min(max(time.Duration(s.NextTickS*float64(time.Second)), minHandover), tick))
 	b.traffic.crowded = s.Crowded
-	b.restrain(BelongingsIn(s))
+	b.restrain(now, BelongingsIn(s))
 	if s.Clients > 0 {
 		// Enough to outvote the steps in which relays are still reconnecting.
 		b.traffic.requests.Expect(s.Clients, maxHandover)
+	}
+	for _, p := range b.pools {
+		if saved := named(s.Pools, p.Name); saved != nil {
+			p.share, p.cut = min(max(saved.Share, minShare), 1), saved.Cut
+		}
 	}
 	for _, saved := range s.Tails {
 		if b.endpoints[saved.Endpoint] == nil { // Of several, the least comes first.

@@ -78,10 +78,12 @@ type pool struct {
 	// elapsed is the time that the recent use of a pool with no gates was gathered in.
 	elapsed float64
 
+	limiter
+	gateTest gateTest
 	// Attempts teach nothing before outageEnds.
 	outageEnds mono.Time
 
-	booked choose.Ramp // overbooking, and x cores if they are reserved
+	booked choose.Ramp // share x overbooking, and x cores if they are reserved
 	// The cores that the terms are for. After a loss they stand until graceEnds.
 	pricedCores float64
 	graceEnds   mono.Time
@@ -94,8 +96,15 @@ type pool struct {
 	weights map[string]float64
 }
 
-func newPool(c config.Pool) *pool {
-	return &pool{Pool: c, outageEnds: math.MinInt64, graceEnds: math.MinInt64}
+func newPool(now mono.Time, c config.Pool) *pool {
+	return &pool{Pool: c, limiter: limiter{share: firstShare(c), moved: now}, gateTest: gateTest{doubtEnds: now}, outageEnds: math.MinInt64, graceEnds: math.MinInt64}
+}
+
+func firstShare(c config.Pool) float64 {
+	if c.Opportunistic || c.Store { // A store's windows start from nothing by themselves.
+		return firstShareOpportunistic
+	}
+	return firstShareReserved
 }
 
 func (p *pool) adopt(c config.Pool) bool {
@@ -203,14 +212,14 @@ func (p *pool) spare(r *resource) float64 {
 
 // booking is the multiple of spare capacity that prices aim at once any ramp is over.
 func (p *pool) booking(limit float64) float64 {
-	booking := overbookReserved
+	booking := p.share * overbookReserved
 	switch {
-	case p.Store:
-		booking = overbookStore
+	case p.Store: // Its share also shortens how long a read may take.
+		booking = p.share * overbookStore
 	case p.Opportunistic:
-		booking = overbookOpportunistic
+		booking = p.share * overbookOpportunistic
 	case p.Sharded:
-		booking = overbookSharded
+		booking = p.share * overbookSharded
 	}
 	if limit < 1 {
 		return min(booking, limit*(1-p.queued))

@@ -41,7 +41,7 @@ func (b *Brain) Status(now mono.Time) *pb.PolicyStatus {
 		if p.Store {
 			s.Stores = append(s.Stores, b.storeStatus(p))
 		} else {
-			s.Resources = append(s.Resources, b.poolStatus(p)...)
+			s.Resources = append(s.Resources, b.poolStatus(now, p)...)
 		}
 	}
 	for _, c := range b.caps {
@@ -68,12 +68,12 @@ func (b *Brain) stolen() float64 {
 	return ratio(lost, total)
 }
 
-func (b *Brain) poolStatus(p *pool) []*pb.ResourceStatus {
+func (b *Brain) poolStatus(now mono.Time, p *pool) []*pb.ResourceStatus {
 	describe := func(r *resource) *pb.ResourceStatus {
 		s := &pb.ResourceStatus{
 			Pool: p.Name, Opportunistic: p.Opportunistic, Gates: uint32(r.gates), Cores: r.cores,
 			UseUnknown: !r.useKnown(), SpareCores: r.cores * p.spare(r),
-			Share: b.allowed(), Closed: true,
+			Share: min(p.share, b.allowed()), Harmed: now < p.gateTest.doubtEnds, Closed: true,
 		}
 		if r.useKnown() {
 			s.BaselineUse, s.ExtraUse = ratio(r.baseline, r.total), ratio(r.extra, r.total)

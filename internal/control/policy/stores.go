@@ -78,7 +78,7 @@ func (s *storeState) learn(elapsed time.Duration, r *pb.StoreReport) {
 func (b *Brain) slowRead(p *pool) time.Duration { return p.slowReadFor(b.storeNeed(p.Name).PerTrip) }
 
 func (p *pool) slowReadFor(span time.Duration) time.Duration {
-	slow := p.store.distance.SlowRead(span, 1)
+	slow := p.store.distance.SlowRead(span, p.share)
 	return max(min(slow, cmp.Or(p.MaxDelay, slow)), time.Microsecond)
 }
 

@@ -44,12 +44,21 @@ const (
 	maxUnsavedTerms = 16
 )
 
-// Budgets. Prices aim attempted cost at overbooking x spare capacity.
+// Budgets. Prices aim attempted cost at overbooking x share x spare capacity.
 const (
 	// The dispatcher refuses what it has no room for, which burns nothing. So asking for more
 	// than there is keeps replicas busy between arrivals, and lets a shard choose. Limits and
 	// caps are never overbooked.
 	overbookOpportunistic, overbookReserved, overbookSharded = 1.15, 1.0, 1.2
+
+	firstShareOpportunistic = 1.0
+	firstShareReserved      = 0.8
+	// Harm multiplies a pool's share by shareCut. While its test is in no doubt, it
+	// is multiplied by shareRaise every raiseEvery: the time that a raise takes to arrive and be tested.
+	// minShare leaves enough extra work to tell when the harm has passed.
+	shareCut, shareRaise = 0.5, 1.5
+	raiseEvery           = 7 * time.Second
+	minShare             = 0.03
 
 	// capUse leaves room under a cap for uneven slices and bursts.
 	capUse = 0.97
@@ -136,6 +145,22 @@ const (
 
 // shardTailMemory is for finding shards whose own p99 is under the cutoff. Package tail has the cutoff's other constants.
 const shardTailMemory = 10 * time.Second
+
+// The test for harm at a pool's gates.
+const (
+	// Harm is a tail that is longer with extra work than without by more than
+	// harmRatio and harmFloor together, at harmSigmas.
+	harmRatio  = 1.05
+	harmFloor  = 200 * time.Microsecond
+	harmSigmas = 3.5
+	// Slow calls come in bursts, since they share a queue. harmClumping is the least
+	// that this is taken to multiply a count's variance by.
+	harmClumping = 4
+	// The test looks at the last harmShort and harmLong batches of harmBatch each.
+	harmBatch = time.Second
+	harmShort = 5
+	harmLong  = 30
+)
 
 // Measuring value.
 const (

@@ -56,8 +56,7 @@ type world struct {
 
 	// Knobs.
 	rate         float64
-	spare        float64 // of a reserved core
-	advised      bool    // demand curves are drawn
+	advised      bool // demand curves are drawn
 	cutOff       bool
 	oldSDK       bool                          // clients know of no toll, and no cuts
 	olderReports bool                          // clients count nothing but times by endpoint and know of no cuts, as in version 0.3
@@ -93,7 +92,7 @@ const (
 )
 
 func newWorld(t testing.TB, text string) *world {
-	w := &world{TB: t, random: rand.New(rand.NewPCG(1, 2)), rate: 1500, spare: worldSpare, factor: map[string]float64{}, meters: map[Gate]*meter.Gate{}}
+	w := &world{TB: t, random: rand.New(rand.NewPCG(1, 2)), rate: 1500, factor: map[string]float64{}, meters: map[Gate]*meter.Gate{}}
 	w.cfg = w.parse(text)
 	w.brain = New(w.cfg, nil, 0, 1)
 	for i := range time.Second / worldStep {
@@ -250,7 +249,7 @@ func (w *world) exchange() {
 			total := span * time.Duration(g.Cores)
 			usable := total
 			if p, _ := w.cfg.Pool(g.Pool); !p.Opportunistic {
-				usable = time.Duration(w.spare * float64(total))
+				usable = time.Duration(worldSpare * float64(total))
 			}
 			r := w.meter(g).Drain(span, total-usable, usable, g.Cores)
 			if w.stolen != nil {
@@ -308,7 +307,7 @@ func (w *world) booked(pool string, cores float64) float64 {
 		if named(w.out.Terms.Pools, pool).Sharded {
 			overbook = overbookSharded
 		}
-		return cores * 1e3 * w.spare * budget.Share * overbook
+		return cores * 1e3 * worldSpare * budget.Share * overbook
 	}
 	return cores * 1e3 * w.out.Pools[pool].Share * overbookOpportunistic
 }

@@ -98,6 +98,7 @@ func resource(s promsink.Sink, r *pb.ResourceStatus) {
 	if r.GetShard() != "" {
 		return
 	}
+	s.Flag("ebb_pool_harmed", "Whether the budget was cut for harm to baseline lately.", r.GetHarmed())
 	s.Gauge("ebb_pool_p99_seconds", "Baseline's p99 at the gates while they do extra work; 0 until known.", r.GetActiveP99Ms()*secondsPerMilli)
 	s.Gauge("ebb_pool_quiet_p99_seconds", "Baseline's p99 at the gates while they are quiet; 0 until known.", r.GetQuietP99Ms()*secondsPerMilli)
 }

@@ -84,6 +84,9 @@ func warnings(s *pb.ClusterStatus) (notes []Note) {
 		if r.GetGates() == 0 && r.GetShard() == "" && !r.GetLocal() {
 			notes = append(notes, Note{Idle, fmt.Sprintf("The pool %s has no usable gate, so plans that need it are not run.", resourceName(r))})
 		}
+		if r.GetHarmed() {
+			notes = append(notes, Note{Bad, fmt.Sprintf("Extra work slowed baseline on %s, so its share was cut to %s.", resourceName(r), Percent(r.GetShare()))})
+		}
 	}
 	notes = append(notes, slowStores(s.GetPolicy())...)
 	notes = append(notes, troubles(s.GetPolicy())...)

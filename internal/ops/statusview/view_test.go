@@ -18,12 +18,12 @@ func TestNotesSayWhatHoldsExtraWorkBack(t *testing.T) {
 			{Plan: "deep", Cell: "a\n", Local: true, Endpoint: "home", State: "resting", Evidence: "It was slow.", NextTryS: 12},
 		}, Resources: []*pb.ResourceStatus{
 			{Pool: "ranker"},
-			{Pool: "serving", Gates: 3, Share: 0.0005},
+			{Pool: "serving", Gates: 3, Harmed: true, Share: 0.0005},
 		}},
 	})
 	want := []string{`STOPPED by "ops" at 1970-01-01T00:00:00Z: "two\nlines"`, "Limited to 20%",
 		`deep back on endpoint "home" in cell "a\n". It was slow. That came and went with extra work. More will be tried in 12 s.`,
-		"ranker has no usable gate", "not answered for 90 s"}
+		"ranker has no usable gate", "serving, so its share was cut to <0.1%", "not answered for 90 s"}
 	if !slices.EqualFunc(view.Notes, want, func(n Note, words string) bool { return strings.Contains(n.Text, words) }) {
 		t.Errorf("notes %q\nwant %q", view.Notes, want)
 	}

@@ -327,6 +327,8 @@ type ResourceStatus struct {
 	// Baseline's p99 at the pool's gates with and without extra work. Pools only, and 0 until known.
 	ActiveP99Ms float64 `protobuf:"fixed64,12,opt,name=active_p99_ms,json=activeP99Ms,proto3" json:"active_p99_ms,omitempty"`
 	QuietP99Ms  float64 `protobuf:"fixed64,13,opt,name=quiet_p99_ms,json=quietP99Ms,proto3" json:"quiet_p99_ms,omitempty"`
+	// The share was cut for harm to baseline lately.
+	Harmed bool `protobuf:"varint,14,opt,name=harmed,proto3" json:"harmed,omitempty"`
 	// No gate has reported lately, so baseline_use and extra_use mean nothing.
 	UseUnknown bool `protobuf:"varint,15,opt,name=use_unknown,json=useUnknown,proto3" json:"use_unknown,omitempty"`
 	// The pool is the front ends' own CPU, and has no gates.
@@ -454,6 +456,13 @@ func (x *ResourceStatus) GetQuietP99Ms() float64 {
 		return x.QuietP99Ms
 	}
 	return 0
+}
+
+func (x *ResourceStatus) GetHarmed() bool {
+	if x != nil {
+		return x.Harmed
+	}
+	return false
 }
 
 func (x *ResourceStatus) GetUseUnknown() bool {
@@ -1931,6 +1940,9 @@ func (x *GrantVersion) GetSerial() uint64 {
 type SavedPool struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Share float64                `protobuf:"fixed64,2,opt,name=share,proto3" json:"share,omitempty"`
+	// The share is under a cut for harm to baseline.
+	Cut bool `protobuf:"varint,3,opt,name=cut,proto3" json:"cut,omitempty"`
 	// The part of its gates' time that was not core time, when they last did extra work. Learned costs are in the former.
 	Surplus float64 `protobuf:"fixed64,4,opt,name=surplus,proto3" json:"surplus,omitempty"`
 	// For a store, how long reads took when its windows were last full.
@@ -1974,6 +1986,20 @@ func (x *SavedPool) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *SavedPool) GetShare() float64 {
+	if x != nil {
+		return x.Share
+	}
+	return 0
+}
+
+func (x *SavedPool) GetCut() bool {
+	if x != nil {
+		return x.Cut
+	}
+	return false
 }
 
 func (x *SavedPool) GetSurplus() float64 {
@@ -2766,7 +2792,7 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\tcutoff_ms\x18\x04 \x01(\x01R\bcutoffMs\x12)\n" +
 	"\x11added_wait_p50_ms\x18\x05 \x01(\x01R\x0eaddedWaitP50Ms\x12)\n" +
 	"\x11added_wait_p99_ms\x18\x06 \x01(\x01R\x0eaddedWaitP99Ms\x12/\n" +
-	"\apromise\x18P \x01(\v2\x15.ebb.v1.PromiseStatusR\apromise\"\xb4\x03\n" +
+	"\apromise\x18P \x01(\v2\x15.ebb.v1.PromiseStatusR\apromise\"\xc6\x03\n" +
 	"\x0eResourceStatus\x12\x12\n" +
 	"\x04pool\x18\x01 \x01(\tR\x04pool\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\tR\x05shard\x12$\n" +
@@ -2783,10 +2809,11 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\x06closed\x18\v \x01(\bR\x06closed\x12\"\n" +
 	"\ractive_p99_ms\x18\f \x01(\x01R\vactiveP99Ms\x12 \n" +
 	"\fquiet_p99_ms\x18\r \x01(\x01R\n" +
-	"quietP99Ms\x12\x1f\n" +
+	"quietP99Ms\x12\x16\n" +
+	"\x06harmed\x18\x0e \x01(\bR\x06harmed\x12\x1f\n" +
 	"\vuse_unknown\x18\x0f \x01(\bR\n" +
 	"useUnknown\x12\x14\n" +
-	"\x05local\x18\x14 \x01(\bR\x05localJ\x04\b\x0e\x10\x0f\"\x8c\x02\n" +
+	"\x05local\x18\x14 \x01(\bR\x05local\"\x8c\x02\n" +
 	"\vStoreStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x01R\x05limit\x12\x1b\n" +
@@ -2920,12 +2947,14 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\x05state\x18\x02 \x01(\v2\x13.ebb.v1.PolicyStateR\x05state\"<\n" +
 	"\fGrantVersion\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
-	"\x06serial\x18\x02 \x01(\x04R\x06serial\"g\n" +
+	"\x06serial\x18\x02 \x01(\x04R\x06serial\"\x83\x01\n" +
 	"\tSavedPool\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05share\x18\x02 \x01(\x01R\x05share\x12\x10\n" +
+	"\x03cut\x18\x03 \x01(\bR\x03cut\x12\x18\n" +
 	"\asurplus\x18\x04 \x01(\x01R\asurplus\x12 \n" +
 	"\ffull_read_ns\x18\x05 \x01(\x03R\n" +
-	"fullReadNsJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"g\n" +
+	"fullReadNs\"g\n" +
 	"\n" +
 	"SavedScope\x12$\n" +
 	"\x04cuts\x18\x01 \x03(\v2\x10.ebb.v1.SavedCutR\x04cuts\x12-\n" +
