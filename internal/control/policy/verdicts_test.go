@@ -1,0 +1,71 @@
+package policy
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/base/knownbug"
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
+	"github.com/lanternfeed/ebb/internal/client/choose"
+)
+
+// convicting returns once the trial has cut the plan. It slows by half the requests that attempt it, of those that are harmed.
+func convicting(w *world, harmed *bool) {
+	var planned bool
+	w.decided = func(d choose.Decision) { planned = d.Plan != nil }
+	w.baseline = func(string) time.Duration {
+		if planned && *harmed {
+			return w.usual() * 3 / 2
+		}
+		return w.usual()
+	}
+	for i := 0; len(w.brain.trial.Convicted()) == 0; i++ {
+		if w.run(second); i == 120 {
+			w.Fatal("the plan was never convicted")
+		}
+	}
+}
+
+func TestAVerdictOutlastsALeaderAndARollback(t *testing.T) {
+	t.Parallel()
+	w := growing(t)
+	w.rate = 150
+	convicting(w, new(true))
+	w.run(second)
+	first, cut := w.cfg, w.run(3 * second)["attempts"]
+	w.within("the share that attempts", cut/w.rate, 0, 0.5)
+	w.set(noLevers + "plans: {big: {uses: {spot: 4ms}, version: next, mode: live}}")
+	if w.run(3 * second); w.isCut() {
+		t.Errorf("a new version has the cuts %v", w.brain.cuts())
+	}
+	w.succeed()
+	w.cfg = first
+	w.brain.SetConfig(w.now, w.cfg)
+	if attempts := w.run(10 * second)["attempts"]; attempts > 1.3*cut || len(w.brain.trial.Convicted()) == 0 {
+		t.Errorf("it had %.0f attempts a second and has %.0f, with the cuts %v", cut, attempts, w.brain.cuts())
+	}
+}
+
+// This test is expected to fail: journal/what-the-trial-replaced.md.
+func TestAVerdictLeavesAPlanItsBestRequests(t *testing.T) {
+	slowtest.Sweep(t)
+	t.Parallel()
+	w := growing(t)
+	convicting(w, new(true))
+	w.run(2 * second)
+	got := w.run(10 * second)
+	knownbug.Shows(t, got["poor"] > got["rich"]/2, fmt.Sprintf("%.0f attempts are of poor requests, and %.0f of rich ones", got["poor"], got["rich"]))
+}
+
+// This test is expected to fail: journal/what-the-trial-replaced.md.
+func TestAPlanThatSlowsASmallEndpointIsCutThereAlone(t *testing.T) {
+	slowtest.Sweep(t)
+	t.Parallel()
+	w := growing(t)
+	w.rate = 200
+	convicting(w, w.withSmallEndpoint(true))
+	w.run(2 * second)
+	share := w.run(5 * second)["attempts"] / w.rate
+	knownbug.Shows(t, share < 0.6, fmt.Sprintf("%.0f%% of all requests attempt it", 100*share))
+}

@@ -1,0 +1,64 @@
+# What the trial replaced
+
+[The trial](only-a-coin-convicts.md) is the default. This entry says which older guards went with that, which stayed, and why. 0445f555 is the last commit with all of them.
+A model wrote the code, the tests and this entry.
+
+## The problem
+
+The trial had been raced only in the simulator, with the old guards switched off. No test of an old bug had been run with it. The rule was that a guard goes only once something keeps the promise as well, so those tests decided.
+
+## What the old bugs' tests said
+
+These are the tests of `internal/control/policy`, whose world has a leader and no cell. `EBB_TEST_SWEEPS=1 go test ./internal/control/policy` runs them. The first two rows are from f6f1e92d, with `EBB_OLD_GUARDS` unset and `=fleet`.
+
+| Beside the trial | Tests of symptoms that failed |
+|---|---|
+| Nothing | 14: of failures, deep queues, bursts and older clients |
+| The leader's probes, for any trouble | 3. Those probes alone had cost `busy-vms` 0.24. |
+| Probes for failures, and for twice the time | 5 of bursts, since a burst is over before the coin has been tossed often enough |
+| **The same, and for any slowdown while the load is half above the recent** | None of those |
+
+Probes for twice the time still took `busy-vms` from 0.57 to 0.46 over 16 seeds, with four under 0.36: a spell of stolen time doubles the median, and passes during the probe.
+So for 10 s after hosts lose over 1% of their time, probes leave all slowdowns to the coin.
+
+## What went, and what stayed
+
+| Guard | Now | Why |
+|---|---|---|
+| The safe start's allowance and regression | Gone | The trial's levels start a plan, at any traffic. |
+| Quiet periods at clients, and the limiter's test of front ends | Gone | The trial is the same experiment, with more power. It also cuts harm to the slowest few percent, which was a known issue. |
+| Probes for mild slowdowns, and the cell's for stolen time | Only while over a tenth of the requests obey no schedule | Clients of 0.5 know only cuts. A relay of 0.5 drops the slices, and then newer clients stay at an eighth. |
+| Probes for failures, gross slowdowns and bursts | Kept | See above. They also cut on one endpoint, which the trial cannot. |
+| The cell's probe for a squeezed host | Kept | The trial has no signal for it. |
+| The limiter's test at gates | Kept, for its own pool only | It was deleted at first. But a pool may serve callers that have no client of Ebb, and no trial sees those. It compares random periods already, and alone cost `busy-vms` about 0.01. |
+| The cut for a starved front end | Kept, but not for a hypervisor's pauses | It was the dearest guard on busy VMs (0.55 to 0.28 alone). A CPU limit needs it within a second, and the kernel says which of the two it was. Late timers as a signal of the trial would have taken several seconds. |
+| Probes across services | Kept as they were | Each service's trial sees only its own endpoints. Giving it the others' would cost the square of their number, and one service's symptoms would make all others test. That was not built or measured. |
+
+## What the wiring had wrong
+
+Each was found by reading or by an old test, and has a test now.
+
+- A plan that won no request had no level, so it counted as cut and **was never explored**. A dark plan beside a live one, and a second choice, stayed at an eighth for good. A plan in shadow was throttled.
+- A plan whose attempts all failed grew to its whole level, having shown nothing.
+- **Harm that came exactly 250 ms after its work was never convicted**, though it was 60%. The trial stayed in turns of one slice for two minutes. The model now has that shape, which sends it to longer turns.
+- Slices are read late, so those of a version that had been replaced would have undone a rollback. A trial is now told which version to follow.
+- A successor repeated its predecessor's schedule, but read the slices by its own coin.
+- A verdict was lost in a rollback, a move, an import and the restart of a whole cell. A level now lives in its version's account, which already survives all of those.
+- Failures at an endpoint with a 30th of the requests cut the plan to a 20th on every endpoint. A small endpoint's failures are now left to probes.
+- Slices could take a report past its frame, and a client that was cut off kept its oldest.
+
+## What the slices cost
+
+`go test -run - -bench MergeSlices ./internal/control/meter` gives one second of one client, with three plans. The times are from a crowded machine.
+
+| Requests a second | Bytes without slices, and with | A relay's time to decode and merge |
+|---|---|---|
+| 18, as at 10,000 clients | 244, 847 | 6 µs, 29 µs |
+| 1,000 | 1,430, 5,219 | 21 µs, 77 µs |
+
+So 10,000 clients send their relays 6 MB/s more, which takes a quarter of a core in all. Their reports to dispatchers grow too. What a relay sends the leader does not grow with its clients.
+
+## What is left
+
+- A verdict holds on every endpoint of its cell, and thins requests at random. Prices do not know of it, so what it frees goes to no other plan. The leader could turn a level into a toll, but must then take that out of both the schedule and the demand that the trial reads.
+- A client of 0.5 has no safe start under a newer leader.
