@@ -20,6 +20,9 @@ func (t *Trial) pay(p *Phase) {
 // design is the phase that suits the present doubt.
 func (t *Trial) design(now *Phase) Phase {
 	p := Phase{Length: 1, Off: t.cfg.Routine}
+	if t.cfg.Breaker && !t.broke && t.work.starting() {
+		p.Off = tests[0].off
+	}
 	doubt := t.worst.most()
 	for i, test := range tests {
 		from, settles := test.from, t.worst.doubt[i]
@@ -42,7 +45,7 @@ func (t *Trial) design(now *Phase) Phase {
 			p.Off /= 2
 		}
 		unsure := func(guilt float64) bool { return guilt > 0.1 && guilt < sure }
-		if p.Length == 1 && doubt > apartFrom && t.hold.forLatency >= apartHold && slices.ContainsFunc(t.worst.guilt, unsure) {
+		if p.Length == 1 && doubt > apartFrom && t.hold.forLatency == 1 && slices.ContainsFunc(t.worst.guilt, unsure) {
 			p.Apart = (1 - p.Off) * apartShare
 		}
 		break

@@ -60,12 +60,7 @@ func (t *Trial) judge() bool {
 			t.worst = suspect
 		}
 	}
-	pace := 1.0
-	for _, s := range t.signals {
-		if s.kind == loss { // On a shared machine, harm may take seconds to show.
-			pace = min(pace, max(calmLoss/(s.watch.usual+1e-9), slowestPace))
-		}
-	}
+	pace := t.pace()
 	for i, p := range t.work.plans {
 		var doubt float64
 		if t.worst.guilt != nil && !t.broke {
@@ -90,7 +85,12 @@ func (t *Trial) convict(s *signal, suspect suspicion) {
 		what = fmt.Sprintf("%s rose by %.1f%%", s.name, 100*lossUnit*suspect.size)
 	}
 	evidence := fmt.Sprintf("In %d turns chosen by a coin, %s with this work than without, at odds of %.0f to 1 against chance.", s.bet.tosses, what, s.bet.gain)
-	share := min(max(harmless/suspect.size, deepestCut), mildestCut)
+	// Under a hold the harm was found at a share of the levels, and was larger there than that share of the whole.
+	hold, size := t.hold.share(), suspect.size*t.hold.share()
+	if t.hold.near {
+		size = max(size, leastVisible)
+	}
+	share := max(hold*min(harmless/size, mildestCut), deepestCut*hold)
 	for i, p := range t.work.plans {
 		// Gross harm is convicted in a few tosses, which are too few to clear a plan that uses baseline's hosts.
 		guilt := suspect.guilt[i]
@@ -98,7 +98,7 @@ func (t *Trial) convict(s *signal, suspect suspicion) {
 			guilt = 1
 		}
 		if guilt > leastGuilt {
-			p.convict(share, t.hold.share(), min(guilt/likelyGuilt, 1), evidence)
+			p.convict(share, hold, min(guilt/likelyGuilt, 1), evidence)
 		}
 	}
 	t.verdicts, t.tired, t.hold = t.verdicts+1, 0, released()

@@ -10,6 +10,8 @@ type plan struct {
 	allowed, allowedLately float64
 	seen, unheard          float64
 	apart                  bool
+	// settles is the slices for which it is still new, once it has its whole level.
+	settles float64
 }
 
 // Cut is a plan's level, and why. It is what a successor needs to go on.
@@ -33,10 +35,23 @@ func (c *Cut) sound() bool {
 		(c.Strikes == 0 && c.Harmful == 0 || c.Strikes > 0 && within(c.Climb, 1, longestWait))
 }
 
+// follow takes a slice's demand. It is a new plan's work that grows gradually, so its level falls as prices admit more requests.
+func (p *plan) follow() {
+	before := p.usual
+	p.lately += max(0.2, 1/(p.seen+1)) * (p.wanted - p.lately)
+	p.usual = max(p.usual+(p.lately-p.usual)/(6*second), p.lately/1.15)
+	if p.settles--; p.Strikes == 0 && p.Level < 1 {
+		p.settles = settleTakes
+	}
+	if p.Strikes == 0 && p.settles > 0 && before > 0 && p.usual > before {
+		p.Level = max(p.Level*before/p.usual, min(p.Level, firstLevel))
+	}
+}
+
 // convict leaves a plan some share of its level. It was found to harm at the share hold.
 func (p *plan) convict(share, hold, patience float64, evidence string) {
 	patience *= math.Exp2(float64(min(p.Strikes, mostDoublings)))
-	p.Harmful, p.Level, p.Evidence = max(p.Level*hold, leastLevel), max(p.Level*min(share, hold*mildestCut), leastLevel), evidence
+	p.Harmful, p.Level, p.Evidence = max(p.Level*hold, leastLevel), max(p.Level*share, leastLevel), evidence
 	p.Floor = p.Level
 	p.Strikes, p.Rest, p.Climb = p.Strikes+1, firstRest*patience, firstClimb*patience
 }
@@ -59,7 +74,7 @@ func (p *plan) grow(pace float64, doubted bool) {
 	case p.Strikes > 0:
 		p.Level *= math.Exp2(4 / p.Climb)
 	default:
-		p.Level *= math.Exp2(pace / doubling)
+		p.Level += pace / startTakes
 	}
 	if p.Level >= 1 {
 		p.Cut = Cut{Plan: p.Plan, Version: p.Version, Level: 1}

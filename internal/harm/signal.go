@@ -25,6 +25,7 @@ type signal struct {
 	seen     float64
 	forecast forecast
 	load     load
+	trend    trend
 	// troubled says that it has held the breaker open.
 	troubled bool
 	watch    watch
@@ -112,6 +113,7 @@ func (s *signal) observe(w *work) (rise float64, slow bool) {
 	scale := s.forecast.noticeable(0)
 	if !s.now.paused {
 		s.watch.note(s.now.level)
+		s.trend.add(w.done, s.now.level)
 	}
 	if s.watch.trouble() == 0 { // Trouble would pass for noise, in which nothing can be tested.
 		s.forecast.learn(s.now, w.exposures, effects)

@@ -83,11 +83,11 @@ func (t *Trial) Observe(r Reading, next int64) (changed bool) {
 	}
 	tossed := phase.toss(t.cfg.Seed, r.Slice)
 	t.followBets(phase, tossed)
-	t.work.exposures = t.work.expose(t.work.exposures, phase, tossed)
+	t.work.do(phase, tossed)
 	t.believe()
 	t.work.endSlice()
 	convicted := t.judge()
-	t.seekHold()
+	t.seekHold(tossed)
 	t.pay(phase)
 	return t.plan(max(next, r.Slice+1), convicted) || changed
 }

@@ -127,7 +127,7 @@ const (
 	// A scope with no breaker learns late that a test was needless, so it tests half as hard until the doubt is gentleUnder.
 	gentleUnder = 0.7
 	// Levels move in steps, since each change is a message to every client.
-	stepsInOctave = 3
+	stepsInOctave = 6.0
 	// A test goes on until the doubt is under the share goesOn of what began it.
 	goesOn = 0.47
 	// As tests come to lose the share mostTired of the last tiredFor, the doubt that they need rises to tiredFrom.
@@ -138,12 +138,10 @@ const (
 
 // How far a test lowers levels.
 const (
-	// Latency's effects over leastHeld are tested at a level that makes them leastVisible, or visibleNoises of the noise.
-	leastHeld, leastVisible, visibleNoises = 0.5, 0.3, 2.0
-	// A level that has shown one stays for holdRests, and then doubles in holdDoubles.
-	holdRests, holdDoubles = 1.5 * second, 1.0 * second
-	apartHold              = 1.0
-	nearDoubles            = 3.0 * second
+	// Latency is tested at a level that makes its effect leastVisible, or visibleNoises of the noise.
+	leastVisible, visibleNoises = 0.3, 2.0
+	// A dose that shows nothing is followed by farRung times as much, or by nearRung times once one has shown.
+	farRung, nearRung = 2.0, 1.4
 	// With a doubt over lossHoldFrom, a loss is tested at a level that would make it lossNoises of the noise. That doubles in lossHoldDoubles at most.
 	lossHoldFrom, lossNoises, lossHoldDoubles = 0.58, 2.0, 2.0 * second
 )
@@ -162,8 +160,14 @@ const (
 const firstLevel, leastLevel = 1.0 / 8, 1.0 / 64
 
 const (
-	// A new plan's level doubles in doubling, while the doubt is under growUnder.
-	doubling, growUnder = 0.7 * second, 0.38
+	// A new plan's level rises from nothing to all in startTakes, while the doubt is under growUnder. It is new for settleTakes more.
+	startTakes, settleTakes, growUnder = 6.0 * second, 3.0 * second, 0.38
+	// It slows once the work seems to add slowFrom to latency, and at creepFrom has the share creep of its pace.
+	slowFrom, creepFrom, creep = 0.03, 0.06, 0.05
+	// That goes by the last trendMemory. Effects are expected to be about trendPrior.
+	trendMemory, trendPrior = 10.0 * second, 0.1
+	// A scope with no breaker has fleetPace times the pace.
+	fleetPace = 4
 	// On machines that lose over calmLoss, it grows more slowly, down to slowestPace of that.
 	calmLoss, slowestPace = 0.01, 0.35
 	// A convicted plan rests for firstRest, and then takes firstClimb to regain the harmful level. Each repeat doubles both, up to mostDoublings times.

@@ -13,6 +13,8 @@ type work struct {
 	exposures []float64
 	// staked is the work that there was when its growth last raised the odds.
 	staked float64
+	// done is the present slice's, in the unit of Use.Wanted.
+	done float64
 }
 
 // A set is plans that may share the blame: all, those that are not apart, one alone, or all but one. The first is all.
@@ -41,8 +43,7 @@ func (w *work) hear(uses []Use) (changed bool) {
 	before := len(w.plans)
 	w.plans = slices.DeleteFunc(w.plans, func(p *plan) bool { return p.unheard > forgetAfter && p.Strikes == 0 })
 	for _, p := range w.plans {
-		p.lately += max(0.2, 1/(p.seen+1)) * (p.wanted - p.lately)
-		p.usual = max(p.usual+(p.lately-p.usual)/(6*second), p.lately/1.15)
+		p.follow()
 	}
 	if changed = changed || len(w.plans) < before; changed {
 		w.formSets()
@@ -113,6 +114,26 @@ func (w *work) share(s *set, of func(i int, p *plan) float64) float64 {
 
 func (p *plan) steady() float64 { return p.lately * min(p.Level, p.allowedLately) }
 
+// steady is the work that the present levels would come to with no test.
+func (w *work) steady() (sum float64) {
+	for _, p := range w.plans {
+		sum += p.steady()
+	}
+	return sum
+}
+
+// do takes the present slice's toss.
+func (w *work) do(phase *Phase, tossed arm) {
+	w.exposures, w.done = w.expose(w.exposures, phase, tossed), 0
+	for _, p := range w.plans {
+		w.done += p.does(phase, tossed)
+	}
+}
+
+func (p *plan) does(phase *Phase, a arm) float64 {
+	return p.wanted * min(phase.dose(a, p.Plan), p.allowed)
+}
+
 func (w *work) measure() {
 	for i := range w.sets {
 		w.sets[i].steady = w.share(&w.sets[i], func(_ int, p *plan) float64 { return p.steady() })
@@ -123,7 +144,7 @@ func (w *work) measure() {
 func (w *work) expose(before []float64, phase *Phase, a arm) []float64 {
 	doses, after := make([]float64, len(w.plans)), make([]float64, len(before))
 	for i, p := range w.plans {
-		doses[i] = p.wanted * min(phase.dose(a, p.Plan), p.allowed)
+		doses[i] = p.does(phase, a)
 	}
 	for s := range w.sets {
 		dose := w.share(&w.sets[s], func(i int, _ *plan) float64 { return doses[i] })
@@ -150,12 +171,20 @@ func (w *work) dose() float64 {
 // running reports whether the present slice had most of the work that it could have had.
 func (w *work) running() bool { return len(w.sets) > 0 && w.exposures[0] >= 0.6*w.sets[0].steady }
 
+// starting reports whether much of the work is of plans that are new.
+func (w *work) starting() bool {
+	var fresh float64
+	for _, p := range w.plans {
+		if p.Strikes == 0 && p.Level < 1 {
+			fresh += p.steady()
+		}
+	}
+	return fresh > w.steady()/4
+}
+
 // grew reports whether there is much more work than there has lately been.
 func (w *work) grew() bool {
-	var now float64
-	for _, p := range w.plans {
-		now += p.steady()
-	}
+	now := w.steady()
 	if w.staked *= 1 - 1.0/(60*second); now <= grewBy*w.staked {
 		return false
 	}

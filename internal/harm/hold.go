@@ -1,0 +1,59 @@
+package harm
+
+import (
+	"math"
+	"slices"
+)
+
+// A hold is the share of their levels that plans are tested at. It seeks the least that shows the harm,
+// since one slice at the whole level can fill a queue for a second, and a lower one proves as much.
+type hold struct {
+	// forLatency is found by trying, as a queue shows nothing under its capacity. near says that it has shown something.
+	forLatency float64
+	near       bool
+	// forLoss is what the model says.
+	forLoss float64
+}
+
+func released() hold { return hold{forLatency: 1, forLoss: 1} }
+
+func (h *hold) share() float64 { return min(h.forLatency, h.forLoss) }
+
+// seekHold takes a slice. A scope with no breaker hears too late to seek, and leaves that to those that have one.
+func (t *Trial) seekHold(tossed arm) {
+	if !t.cfg.Breaker || t.broke {
+		t.hold = released()
+		return
+	}
+	h := &t.hold
+	h.forLoss = min(h.forLoss*math.Exp2(1/lossHoldDoubles), 1)
+	// excess is the most by which the slice's wait was longer than a test needs it to be.
+	excess, feared := 0.0, false
+	for _, s := range t.signals {
+		switch doubt := s.suspect.most(); {
+		case s.unheard >= second:
+		case s.kind == loss && doubt > lossHoldFrom:
+			h.forLoss = min(h.forLoss, max(lossNoises*s.suspect.noise/s.suspect.size, firstLevel))
+		case s.kind != loss && s.say == 1 && doubt > tests[0].from:
+			if feared = true; !s.now.paused && s.now.noise > 0 {
+				over := s.now.level - max(s.watch.usual, slices.Min(s.watch.latest[:]))
+				excess = max(excess, math.Expm1(over)/math.Expm1(max(leastVisible, visibleNoises*s.suspect.noise)))
+			}
+		}
+	}
+	// Only a slice that had work moves it, and from the dose of that slice, since later ones are not yet read.
+	switch dose := t.work.dose(); {
+	case t.breaker.open:
+		h.forLatency, h.near = firstLevel, false
+	case !feared && !h.near:
+		h.forLatency = 1
+	case tossed != allOn || dose < firstLevel/2:
+	case excess > 1:
+		h.forLatency, h.near = min(h.forLatency, max(dose/excess, firstLevel)), true
+	case h.near && feared:
+		h.forLatency = min(max(h.forLatency, dose*nearRung), 1)
+	default:
+		h.forLatency = min(max(h.forLatency, dose*farRung), 1)
+	}
+	h.near = h.near && h.forLatency < 1
+}
