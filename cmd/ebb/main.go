@@ -31,7 +31,7 @@ type commands struct {
 	Front     frontCmd     `cmd:"" group:"Run" help:"Be the client for a front end in any language, on the way to its model server."`
 	Certs     certsCmd     `cmd:"" group:"Run" help:"Make a trial CA and a certificate for each role, or renew them."`
 
-	Status   statusCmd   `cmd:"" group:"On call" help:"Is it Ebb? Baseline against the quiet reference, coverage and each resource."`
+	Status   statusCmd   `cmd:"" group:"On call" help:"Is it Ebb? The latency promise, coverage and each resource."`
 	Explain  explainCmd  `cmd:"" group:"On call" help:"Say what keeps a plan's coverage from being higher."`
 	Replicas replicasCmd `cmd:"" group:"On call" help:"Say how many cores of replicas are worth having."`
 	Stop     stopCmd     `cmd:"" group:"On call" help:"Stop all extra work, until resume."`

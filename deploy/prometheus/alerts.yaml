@@ -3,21 +3,12 @@
 groups:
   - name: ebb-pages
     rules:
-      - alert: EbbBaselineHarmed
-        expr: |
-          max by (pool) (avg_over_time(ebb_pool_p99_seconds[2m]))
-            > 1.10 * (max by (pool) (avg_over_time(ebb_pool_quiet_p99_seconds[2m])) > 0)
-          and on (pool) max by (pool) (max_over_time(ebb_resource_extra_utilization_ratio[2m])) > 0.001
-        for: 10m
-        labels: {severity: page}
-        annotations:
-          summary: Baseline p99 on {{ $labels.pool }} has been over 10% above its quiet reference for 10 minutes.
       - alert: EbbLatencyPromiseBroken
-        expr: max by (endpoint) (ebb_endpoint_promise{standing="broken"}) == 1
+        expr: max by (endpoint_name) (ebb_endpoint_promise{standing="broken"}) == 1
         for: 2m
         labels: {severity: page}
         annotations:
-          summary: Extra work has raised p99 of {{ $labels.endpoint }} by over 10% in the last ten minutes.
+          summary: Extra work has raised the p99 of {{ $labels.endpoint_name }} by over 10%.
       - alert: EbbExtraWorkAfterStop
         # The gates' own counters catch one that the controller cannot hear. It takes their last two scrapes.
         expr: |

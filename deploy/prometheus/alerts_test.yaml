@@ -3,31 +3,24 @@ rule_files: [alerts.yaml]
 evaluation_interval: 30s
 
 tests:
-  - name: lasting harm pages; a short spike, a slow pool and a pool with no extra work do not
+  - name: a broken promise pages until it is mended; one that is kept, not yet known, waived or broken for a moment does not
     interval: 30s
     input_series:
-      - {series: 'ebb_pool_p99_seconds{pool="harmed"}', values: 0.060x40}
-      - {series: 'ebb_pool_quiet_p99_seconds{pool="harmed"}', values: 0.050x40}
-      - {series: 'ebb_resource_extra_utilization_ratio{pool="harmed"}', values: 0.2x40}
-      - {series: 'ebb_pool_p99_seconds{pool="spike"}', values: 0.050x18 0.200x6 0.050x14}
-      - {series: 'ebb_pool_quiet_p99_seconds{pool="spike"}', values: 0.050x40}
-      - {series: 'ebb_resource_extra_utilization_ratio{pool="spike"}', values: 0.2x40}
-      - {series: 'ebb_pool_p99_seconds{pool="slow"}', values: 0.500x40}
-      - {series: 'ebb_pool_quiet_p99_seconds{pool="slow"}', values: 0.490x40}
-      - {series: 'ebb_resource_extra_utilization_ratio{pool="slow"}', values: 0.2x40}
-      - {series: 'ebb_pool_p99_seconds{pool="idle"}', values: 0.060x40}
-      - {series: 'ebb_pool_quiet_p99_seconds{pool="idle"}', values: 0.050x40}
-      - {series: 'ebb_resource_extra_utilization_ratio{pool="idle"}', values: 0x40}
-      - {series: 'ebb_pool_p99_seconds{pool="unmeasured"}', values: 0.060x40}
-      - {series: 'ebb_pool_quiet_p99_seconds{pool="unmeasured"}', values: 0x40}
-      - {series: 'ebb_resource_extra_utilization_ratio{pool="unmeasured"}', values: 0.2x40}
+      - {series: 'ebb_endpoint_promise{endpoint="metrics", endpoint_name="harmed", standing="broken"}', values: 0x9 1x19 0x10}
+      - {series: 'ebb_endpoint_promise{endpoint="metrics", endpoint_name="harmed", standing="not_yet_known"}', values: 1x9 0x19 1x10}
+      - {series: 'ebb_endpoint_promise{endpoint="metrics", endpoint_name="moment", standing="broken"}', values: 0x12 1x2 0x24}
+      - {series: 'ebb_endpoint_promise{endpoint="metrics", endpoint_name="well", standing="broken"}', values: 0x40}
+      - {series: 'ebb_endpoint_promise{endpoint="metrics", endpoint_name="well", standing="kept"}', values: 1x40}
+      - {series: 'ebb_endpoint_promise{endpoint="metrics", endpoint_name="new", standing="not_yet_known"}', values: 1x40}
+      - {series: 'ebb_endpoint_promise{endpoint="metrics", endpoint_name="patient", standing="waived"}', values: 1x40}
     alert_rule_test:
-      - {eval_time: 9m, alertname: EbbBaselineHarmed, exp_alerts: []}
-      - eval_time: 13m
-        alertname: EbbBaselineHarmed
+      - {eval_time: 6m30s, alertname: EbbLatencyPromiseBroken, exp_alerts: []}
+      - eval_time: 7m30s
+        alertname: EbbLatencyPromiseBroken
         exp_alerts:
-          - exp_labels: {severity: page, pool: harmed}
-            exp_annotations: {summary: Baseline p99 on harmed has been over 10% above its quiet reference for 10 minutes.}
+          - exp_labels: {severity: page, endpoint_name: harmed}
+            exp_annotations: {summary: Extra work has raised the p99 of harmed by over 10%.}
+      - {eval_time: 15m30s, alertname: EbbLatencyPromiseBroken, exp_alerts: []}
 
   - name: a mass reclaim alerts nobody
     interval: 30s
@@ -35,8 +28,7 @@ tests:
       - {series: ebb_stopped, values: 0x80}
       - {series: 'ebb_resource_gates{pool="ranker"}', values: 600x10 0x69}
       - {series: 'ebb_resource_extra_utilization_ratio{pool="ranker"}', values: 0.9x10 0x69}
-      - {series: 'ebb_pool_p99_seconds{pool="ranker"}', values: 0x80}
-      - {series: 'ebb_pool_quiet_p99_seconds{pool="ranker"}', values: 0x80}
+      - {series: 'ebb_endpoint_promise{endpoint_name="home", standing="broken"}', values: 0x80}
       - {series: 'ebb_gate_extra_cpu_seconds_total{instance="replica"}', values: 0+30x10 stale}
       - {series: 'ebb_gate_reclaiming{instance="replica"}', values: 0x9 1 stale}
       - {series: 'up{instance="replica"}', values: 1x10 0x69}

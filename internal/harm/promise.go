@@ -1,25 +1,27 @@
 package harm
 
 import (
-	"maps"
 	"math"
-	"math/rand/v2"
-	"slices"
+	"time"
 )
 
 const (
 	// Promised is the most that extra work may multiply p99 by.
 	Promised = 1.1
 
-	// An interval runs from the least to the greatest of placebos estimates, and so holds the truth 19 times in 20.
-	placebos = 39
-	// Evidence fades by a factor of e in promiseMemory, in steps of fadeEvery.
-	promiseMemory, fadeEvery = 600 * second, 10 * second
-	// Nothing is said from fewer requests with no extra work than leastOff, or from fewer slices than leastOffSlices.
-	leastOff, leastOffSlices = 300, 3
-	// Times are kept in bins of a 32nd of an octave.
+	// An interval reaches so many standard deviations each way, and so holds the truth over nine times in ten.
+	intervalSigmas = 1.9
+	// "Broken" pages somebody, and is asked about all day. So it takes more.
+	brokenSigmas = 3
+	// blur is by how much a ratio may be off however many requests there are, since times are kept in bins.
+	blur = 1.01
+
+	// Times are kept in bins of about a 32nd of an octave.
 	binsInE = 32 / math.Ln2
 )
+
+// horizons are how far back findings look: at least so far once there has been time, and under twice as far.
+var horizons = [...]time.Duration{5 * time.Minute, 30 * time.Minute, 3 * time.Hour, 18 * time.Hour}
 
 // Standing is what is known of the latency promise.
 type Standing uint8
@@ -30,138 +32,145 @@ const (
 	Broken
 )
 
-func (s Standing) String() string {
-	return [...]string{"not yet known", "kept", "broken", "not yet known"}[min(s, Broken+1)]
-}
-
-// Ratio is a time over what it would be with no extra work, and an interval for that. The zero value is unknown.
+// Ratio is a time over what it would be with no extra work, and an interval for that. Low is 0 if nothing bounds it. The zero value is unknown.
 type Ratio struct{ Estimate, Low, High float64 }
 
-// Finding is what extra work has done to one endpoint's replies in the last ten minutes or so.
+// Finding is what extra work has done to one endpoint's replies in the last Span.
 type Finding struct {
 	Standing    Standing
 	P99, Median Ratio
+	Span        time.Duration
 }
 
-// A Promise compares all of one endpoint's replies with those of the slices that a coin turned off.
+// A Promise compares all of one endpoint's replies with those of the slices that a coin turned off. The zero value has seen nothing.
 //
-// Its intervals need no model of the noise. It draws placebos from the other slices by the same odds, and sees how far
-// they miss. It cannot see harm that outlasts a slice, so a backlog or a slow hypervisor makes it too hopeful.
+// The first are all counted, so the only doubt is in the second. A time is a plausible p99 for no extra work if about
+// 1% of those were slower. How far that share strays by chance follows from how slow requests bunch in all the slices.
+// It cannot see harm that outlasts a slice, so a backlog or a slow hypervisor makes it too hopeful.
+//
+// journal/showing-the-promise.md has the designs that were tried.
 type Promise struct {
-	dice   rand.Rand
-	slices int
-	// all has every slice. The rest are weighted by their chances, so that each stands for all of the time.
-	all, off, on weighted
-	placebos     [placebos]weighted
-	// These count the requests and slices in off.
-	offRequests, offSlices float64
+	// Each horizon has the stretch of time that is being filled, and the one before.
+	stretches [len(horizons)][2]stretch
 }
 
-// NewPromise returns one whose placebos follow from seed.
-func NewPromise(seed uint64) *Promise { return &Promise{dice: *rand.New(rand.NewPCG(seed, 0))} }
-
-// Observe takes the replies of a slice, holds included, and the schedule that it ran under.
-func (p *Promise) Observe(s *Schedule, slice int64, replies Times) {
-	if p.slices++; p.slices%fadeEvery == 0 {
-		p.fade(math.Exp(-float64(fadeEvery) / promiseMemory))
+// Observe takes a slice, and the schedule that it ran under. Its replies' times include holds, and its baselines' do not.
+func (p *Promise) Observe(s *Schedule, slice int64, replies, baselines Times) {
+	for i, horizon := range horizons {
+		pair, length := &p.stretches[i], int64(horizon/Slice)
+		switch age := slice - pair[0].from; {
+		case pair[0].slices == 0 || age < 0 || age >= 2*length:
+			*pair = [2]stretch{{from: slice}}
+		case age >= length:
+			*pair = [2]stretch{{from: slice}, pair[0]}
+		}
+		pair[0].slices = slice - pair[0].from + 1
 	}
 	phase := s.At(slice)
-	if phase == nil || phase.Off <= 0 || phase.Off >= 1 || len(replies) == 0 { // No coin was tossed.
+	if phase == nil || phase.Off <= 0 || len(replies) == 0 {
 		return
 	}
-	if p.all.add(replies, 1); phase.toss(s.Seed, slice) == allOff {
-		p.off.add(replies, 1/phase.Off)
-		// Slices that were sure to be drawn stand for little of the time, and say as little about it.
-		worth := min(mostRoutine/phase.Off, 1)
-		p.offRequests, p.offSlices = p.offRequests+worth*replies.count(), p.offSlices+worth
-		return
+	one := sumsOf(replies, baselines, phase, phase.toss(s.Seed, slice) == allOff)
+	for i := range p.stretches {
+		p.stretches[i][0].add(one)
 	}
-	weight := 1 / (1 - phase.Off)
-	p.on.add(replies, weight)
-	for i := range p.placebos {
-		if p.dice.Float64() < phase.Off {
-			p.placebos[i].add(replies, weight/phase.Off)
+}
+
+// Finding is that of the longest horizon, unless a shorter one shows the promise broken, or shows something that the longer does not.
+func (p *Promise) Finding() (f Finding) {
+	for _, pair := range p.stretches {
+		var both sums
+		both.add(&pair[0].sums)
+		both.add(&pair[1].sums)
+		next := both.finding()
+		if f.Standing == Broken || f.P99.side() != 0 && f.P99.side() != next.P99.side() {
+			break
 		}
+		f = next
+		f.Span = time.Duration(pair[0].slices+pair[1].slices) * Slice
 	}
+	return f
 }
 
-// mostRoutine is above any routine chance.
-const mostRoutine = 0.05
-
-func (p *Promise) fade(keep float64) {
-	p.all.fade(keep)
-	p.off.fade(keep)
-	p.on.fade(keep)
-	for i := range p.placebos {
-		p.placebos[i].fade(keep)
+// side is -1 for an interval that is within the promise, 1 for one that is beyond it, and otherwise 0.
+func (r Ratio) side() int {
+	switch {
+	case r.Low > Promised:
+		return 1
+	case r.High > 0 && r.High <= Promised:
+		return -1
 	}
-	p.offRequests, p.offSlices = keep*p.offRequests, keep*p.offSlices
+	return 0
 }
 
-// Finding is the zero value until there is enough to go by.
-func (p *Promise) Finding() Finding {
-	if p.offRequests < leastOff || p.offSlices < leastOffSlices || len(p.on) == 0 {
-		return Finding{}
+type stretch struct {
+	sums
+	from, slices int64
+}
+
+// sums add up over slices.
+type sums struct {
+	// off has the baselines of the slices that were off. Each is weighted by its chance, so that they stand for all.
+	replies, baselines, off tally
+	// With x for a slice's baselines over a time and n for all of them, these sum x², xn, n² and n, weighted by the variance that its toss adds.
+	xx, xn tally
+	nn, n  float64
+}
+
+func sumsOf(replies, baselines Times, phase *Phase, off bool) *sums {
+	s := &sums{replies: tallyOf(replies), baselines: tallyOf(baselines)}
+	// The slices of a long turn share one toss.
+	n, weight := s.baselines.all(), float64(max(phase.Length, 1))*(1-phase.Off)/phase.Off
+	s.xx = s.baselines.mapped(func(x float64) float64 { return weight * x * x })
+	s.xn, s.nn, s.n = s.baselines.mapped(func(x float64) float64 { return weight * x * n }), weight*n*n, weight*n
+	if off {
+		s.off = s.baselines.mapped(func(x float64) float64 { return x / phase.Off })
 	}
-	f := Finding{P99: p.ratio(0.99), Median: p.ratio(0.5)}
-	if f.P99 == (Ratio{}) {
-		return Finding{}
-	} else if f.P99.High <= Promised {
+	return s
+}
+
+func (s *sums) add(more *sums) {
+	s.replies.add(more.replies)
+	s.baselines.add(more.baselines)
+	s.off.add(more.off)
+	s.xx.add(more.xx)
+	s.xn.add(more.xn)
+	s.nn, s.n = s.nn+more.nn, s.n+more.n
+}
+
+func (s *sums) finding() (f Finding) {
+	const tail, half = 0.01, 0.5
+	if f.P99, f.Median = s.ratio(tail, intervalSigmas), s.ratio(half, intervalSigmas); f.P99.side() < 0 {
 		f.Standing = Kept
-	} else if f.P99.Low > Promised {
+	} else if s.ratio(tail, brokenSigmas).side() > 0 {
 		f.Standing = Broken
 	}
 	return f
 }
 
-// ratio also takes out the bias of a small sample, whose p99 is usually too low.
-func (p *Promise) ratio(q float64) Ratio {
-	seen, truth := p.all.level(q)-p.off.level(q), p.on.level(q)
-	var errors []float64
-	for _, placebo := range p.placebos {
-		if len(placebo) > 0 {
-			errors = append(errors, truth-placebo.level(q))
-		}
-	}
-	if len(errors) < placebos/2 {
+// ratio is for the time that a share of requests are over.
+func (s *sums) ratio(share, sigmas float64) Ratio {
+	if s.off.all() == 0 {
 		return Ratio{}
 	}
-	slices.Sort(errors)
-	return Ratio{math.Exp(seen - errors[len(errors)/2]), math.Exp(seen - errors[len(errors)-1]), math.Exp(seen - errors[0])}
-}
-
-// weighted is a histogram of the logarithms of times.
-type weighted map[int16]float64
-
-func (w *weighted) add(times Times, weight float64) {
-	if *w == nil {
-		*w = weighted{}
+	at := s.baselines.place(share)
+	// Within a bin it is x that runs straight, and not its square. Requests stray at least as much as if each were drawn alone.
+	root := s.xx.mapped(math.Sqrt).over(at)
+	variance := max(root*root-2*share*s.xn.over(at)+share*share*s.nn, share*(1-share)*s.n) / s.baselines.all() / s.off.all()
+	// The slices that were off should have so many bunches of requests over that time. A count of them is about Poisson.
+	bunches := share * share / variance
+	if !(bunches >= 1) {
+		return Ratio{}
 	}
-	for _, b := range times {
-		(*w)[int16(math.Floor(binsInE*math.Log(b.Seconds)))] += weight * b.Count
+	seen := secondsAt(s.replies.place(share))
+	// over is the ratio if they had so many standard deviations more than their due. The cube root of such a count is nearly normal.
+	over := func(sigmas float64) float64 {
+		due := math.Pow(1-1/(9*bunches)+sigmas/(3*math.Sqrt(bunches)), 3)
+		return seen / secondsAt(s.off.place(share*due))
 	}
-}
-
-func (w weighted) fade(keep float64) {
-	for bin := range w {
-		if w[bin] *= keep; w[bin] < 1e-3 {
-			delete(w, bin)
-		}
+	r := Ratio{Estimate: over(0), High: over(sigmas) * blur}
+	if chance := math.Erfc(sigmas/math.Sqrt2) / 2; math.Exp(-bunches) < chance { // Otherwise they may well have had none.
+		r.Low = over(-sigmas) / blur
 	}
-}
-
-// level is the logarithm of a quantile.
-func (w weighted) level(q float64) float64 {
-	bins := slices.Sorted(maps.Keys(w))
-	var rank float64
-	for _, bin := range bins {
-		rank += q * w[bin]
-	}
-	for _, bin := range bins {
-		if rank <= w[bin] {
-			return (float64(bin) + rank/w[bin]) / binsInE
-		}
-		rank -= w[bin]
-	}
-	return 0
+	return r
 }

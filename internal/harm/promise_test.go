@@ -1,75 +1,196 @@
 package harm_test
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
+	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/knownbug"
 	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/harm"
 	"github.com/lanternfeed/ebb/internal/harm/harmtest"
 )
 
-// find runs a world whose plans are never cut, and returns what a Promise makes of it beside the truth.
-func find(w harmtest.World, seed uint64) (harm.Finding, *harmtest.Result) {
-	p := harm.NewPromise(seed)
-	w.Fixed = &harm.Schedule{Seed: seed, Phases: []harm.Phase{{Length: 1, Off: 0.01}}}
+// routine is the fleet's coin, with plans that are never cut.
+func routine(seed uint64) *harm.Schedule {
+	s := &harm.Schedule{Seed: seed, Phases: []harm.Phase{{Length: 1, Off: 0.01}}}
 	for _, plan := range harmtest.Plans {
-		w.Fixed.Phases[0].Plans = append(w.Fixed.Phases[0].Plans, harm.Level{Plan: plan.Name, Share: 1})
+		s.Phases[0].Plans = append(s.Phases[0].Plans, harm.Level{Plan: plan.Name, Share: 1})
 	}
-	w.Saw = func(_ *harm.Trial, r harm.Reading) { p.Observe(w.Fixed, r.Slice, r.Endpoints[0].Times) }
-	r := w.Run(seed)
-	return p.Finding(), r
+	return s
+}
+
+// find runs a world under the routine. It returns the finding of each 10 s, and the truth for the whole run.
+func find(w harmtest.World, seed uint64) (found []harm.Finding, truth *harmtest.Result) {
+	var p harm.Promise
+	w.Fixed = routine(seed)
+	w.Saw = func(_ *harm.Trial, r harm.Reading) {
+		if p.Observe(w.Fixed, r.Slice, r.Endpoints[0].Times, r.Endpoints[0].Times); (r.Slice+1)%(10*harmtest.PerSecond) == 0 {
+			found = append(found, p.Finding())
+		}
+	}
+	truth = w.Run(seed)
+	return found, truth
 }
 
 func TestThePromisesIntervalsHoldThePairedFigures(t *testing.T) {
 	slowtest.Sweep(t)
 	const runs = 40
+	misses := func(r harm.Ratio, truth float64) bool { return r.High > 0 && (truth < r.Low || truth > r.High) }
 	for name, world := range map[string]func(uint64) harmtest.World{
 		"quiet":   always(harmtest.Quiet(400)),
 		"harmed":  always(harmtest.Quiet(400).With(harmtest.Harm{Tail: 0.6})),
 		"busy VM": func(s uint64) harmtest.World { return harmtest.Busy(400, s) },
 	} {
-		var p99, median, width float64
+		var stated, p99, median, wrong int
 		standings := map[harm.Standing]int{}
 		for seed := range uint64(runs) {
-			f, truth := find(world(firstSeed+seed), firstSeed+seed)
+			found, truth := find(world(firstSeed+seed), firstSeed+seed)
+			f := found[len(found)-1]
 			if standings[f.Standing]++; f.Standing == harm.Broken && truth.P99 < 1.05 || f.Standing == harm.Kept && truth.P99 > 1.15 {
-				standings[harm.Broken+1]++
+				wrong++
 			}
-			if f.P99.Low <= truth.P99 && truth.P99 <= f.P99.High {
+			if f.P99.High > 0 {
+				stated++
+			}
+			if misses(f.P99, truth.P99) {
 				p99++
 			}
-			if f.Median.Low <= truth.Median && truth.Median <= f.Median.High {
+			if misses(f.Median, truth.Median) || f.Median.High == 0 {
 				median++
 			}
-			width += f.P99.High / f.P99.Low / runs
 		}
-		t.Logf("%s: of %d intervals %g hold p99 and %g the median; p99's spans %.2f times; %d kept, %d broken, %d wrongly",
-			name, runs, p99, median, width, standings[harm.Kept], standings[harm.Broken], standings[harm.Broken+1])
-		if min(p99, median) < 0.85*runs || standings[harm.Broken+1] > runs/20 {
+		t.Logf("%s: %d of %d intervals miss p99, and %d of %d the median; %d kept, %d broken, %d wrongly",
+			name, p99, stated, median, runs, standings[harm.Kept], standings[harm.Broken], wrong)
+		if float64(p99) > 0.15*float64(stated) || median > 0.15*runs || wrong > runs/20 || stated < runs/5 {
 			t.Errorf("%s: too many intervals miss", name)
 		}
 	}
 }
 
+// steady has 500 requests in each slice, of which 10 are slow. Each slice has a pace of its own.
+type steady struct {
+	harm.Promise
+	schedule *harm.Schedule
+	dice     *rand.Rand
+	slice    int64
+}
+
+func newSteady() *steady { return &steady{schedule: routine(4), dice: rand.New(rand.NewPCG(1, 2))} }
+
+// run has extra work make baselines so many times slower, and hold the quick ones until some time.
+func (s *steady) run(span time.Duration, slower, heldUntil float64) harm.Finding {
+	for range span / harm.Slice {
+		pace, until := math.Exp(0.05*s.dice.NormFloat64()), 0.0
+		if s.schedule.Dose(s.slice, "heavy") > 0 {
+			pace, until = pace*slower, heldUntil
+		}
+		baselines := harm.Times{{Seconds: 0.02 * pace, Count: 490}, {Seconds: 0.05 * pace, Count: 10}}
+		replies := slices.Clone(baselines)
+		for i := range replies {
+			replies[i].Seconds = max(replies[i].Seconds, until)
+		}
+		s.Observe(s.schedule, s.slice, replies, baselines)
+		s.slice++
+	}
+	return s.Finding()
+}
+
 func TestThePromiseIsKeptBrokenOrNotYetKnown(t *testing.T) {
-	schedule := &harm.Schedule{Seed: 4, Phases: []harm.Phase{{Length: 1, Off: 0.01}}}
 	for _, c := range []struct {
-		slices int64
-		slower float64
-		want   harm.Standing
-	}{{50, 2, harm.NotYetKnown}, {3000, 1.1, harm.NotYetKnown}, {3000, 1.02, harm.Kept}, {3000, 1.3, harm.Broken}} {
-		p, dice := harm.NewPromise(1), rand.New(rand.NewPCG(1, 2))
-		for slice := range c.slices {
-			scale := math.Exp(0.05 * dice.NormFloat64())
-			if schedule.Dose(slice, "a") > 0 {
-				scale *= c.slower
+		span              time.Duration
+		slower, heldUntil float64
+		want              harm.Standing
+		p99, median       float64
+	}{
+		{time.Second, 2, 0, harm.NotYetKnown, 0, 0},
+		{9 * time.Minute, 1.1, 0, harm.NotYetKnown, 1.1, 1.1},
+		{9 * time.Minute, 1.02, 0, harm.Kept, 1.02, 1.02},
+		{9 * time.Minute, 1.3, 0, harm.Broken, 1.3, 1.3},
+		{9 * time.Minute, 1, 0.04, harm.Kept, 1, 2},
+		{9 * time.Minute, 1, 0.07, harm.Broken, 1.4, 3.5},
+	} {
+		f := newSteady().run(c.span, c.slower, c.heldUntil)
+		if f.Standing != c.want || f.Span != c.span || c.p99 < f.P99.Low || c.p99 > f.P99.High || c.median < f.Median.Low || c.median > f.Median.High {
+			t.Errorf("%+v: the finding is %+v", c, f)
+		}
+	}
+}
+
+func TestThePromiseLooksBackNoFurtherThanAChange(t *testing.T) {
+	s := newSteady()
+	for _, c := range []struct {
+		span        time.Duration
+		slower      float64
+		want        harm.Standing
+		least, most time.Duration
+	}{
+		{2 * time.Hour, 1.02, harm.Kept, 2 * time.Hour, 2 * time.Hour},
+		{9 * time.Minute, 1.3, harm.Broken, 5 * time.Minute, 10 * time.Minute},
+		{20 * time.Minute, 1.5, harm.Broken, 5 * time.Minute, 10 * time.Minute},
+		{15 * time.Minute, 1, harm.Kept, 5 * time.Minute, 10 * time.Minute},
+	} {
+		if f := s.run(c.span, c.slower, 0); f.Standing != c.want || f.Span < c.least || f.Span > c.most {
+			t.Errorf("%+v: the finding is %+v", c, f)
+		}
+	}
+	s.slice -= 1e6
+	if f := s.run(time.Second, 1, 0); f.Standing != harm.NotYetKnown || f.Span != time.Second {
+		t.Errorf("after the clock was set back, the finding is %+v", f)
+	}
+}
+
+func TestThePromiseSeesHarmThatLags(t *testing.T) {
+	slowtest.Sweep(t)
+	found, truth := find(harmtest.Quiet(1200).With(harmtest.Harm{All: 0.5, LagS: 5}), firstSeed)
+	f := found[len(found)-1]
+	knownbug.Shows(t, f.P99.High < truth.P99, fmt.Sprintf("p99 was %.2f times as long, and the finding is %+v", truth.P99, f))
+}
+
+// BenchmarkTimeToAStanding gives the minutes until the first "kept" or "broken", in half of the runs and in nine of ten. Run it with -benchtime 20x.
+// A run that has none counts as infinite. It also gives the share of all findings that had the wrong standing.
+func BenchmarkTimeToAStanding(b *testing.B) {
+	quiet := func(rate float64, minutes int, h harmtest.Harm) func(uint64) harmtest.World {
+		return always(harmtest.Quiet(60 * minutes).At(rate).With(h))
+	}
+	for _, c := range []struct {
+		name  string
+		world func(uint64) harmtest.World
+		want  harm.Standing
+	}{
+		{"quiet/150", quiet(150, 600, harmtest.Harm{}), harm.Kept},
+		{"quiet/1500", quiet(1500, 60, harmtest.Harm{}), harm.Kept},
+		{"quiet/18000", quiet(18000, 5, harmtest.Harm{}), harm.Kept},
+		{"busy/1500", func(s uint64) harmtest.World { return harmtest.Busy(3600, s) }, harm.Kept},
+		{"tail60/150", quiet(150, 300, harmtest.Harm{Tail: 0.6}), harm.Broken},
+		{"tail60/1500", quiet(1500, 30, harmtest.Harm{Tail: 0.6}), harm.Broken},
+		{"tail60/18000", quiet(18000, 5, harmtest.Harm{Tail: 0.6}), harm.Broken},
+	} {
+		b.Run(c.name, func(b *testing.B) {
+			var minutes []float64
+			var findings, wrong, right float64
+			for seed := uint64(2 * firstSeed); b.Loop(); seed++ {
+				found, _ := find(c.world(seed), seed)
+				first := math.Inf(1)
+				for i, f := range found {
+					if findings++; f.Standing == c.want {
+						first = min(first, float64(i+1)/6)
+					} else if f.Standing != harm.NotYetKnown {
+						wrong++
+					}
+				}
+				if minutes = append(minutes, first); found[len(found)-1].Standing == c.want {
+					right++
+				}
 			}
-			p.Observe(schedule, slice, harm.Times{{Seconds: 0.02 * scale, Count: 490}, {Seconds: 0.05 * scale, Count: 10}})
-		}
-		if f := p.Finding(); f.Standing != c.want {
-			t.Errorf("%d slices that are %g times as slow: the promise is %+v, want %v", c.slices, c.slower, f, c.want)
-		}
+			slices.Sort(minutes)
+			b.ReportMetric(minutes[(len(minutes)-1)/2], "min-half")
+			b.ReportMetric(minutes[(len(minutes)-1)*9/10], "min-nine")
+			b.ReportMetric(right/float64(len(minutes)), "settled-at-end")
+			b.ReportMetric(wrong/findings, "wrong")
+		})
 	}
 }

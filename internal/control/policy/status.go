@@ -11,9 +11,6 @@ import (
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
-// minQuietCalls is how many quiet calls a pool's p99s are shown from.
-const minQuietCalls = 300
-
 // Status describes the policy and the last few seconds. It changes nothing.
 func (b *Brain) Status(now mono.Time) *pb.PolicyStatus {
 	recent := b.traffic.recent()
@@ -37,7 +34,7 @@ func (b *Brain) Status(now mono.Time) *pb.PolicyStatus {
 		s.Endpoints = append(s.Endpoints, &pb.EndpointStatus{
 			Name: name, BaselineP50Ms: millis(t.Present.P50), BaselineP99Ms: millis(t.Present.P99),
 			CutoffMs:       float64(named(b.out.Terms.GetEndpoints(), name).GetCutoffUs()) / 1e3,
-			AddedWaitP50Ms: millis(t.Wait.Quantile(0.5)), AddedWaitP99Ms: millis(t.Wait.Quantile(0.99)), Promise: b.trial.Promise(name),
+			AddedWaitP50Ms: millis(t.Wait.Quantile(0.5)), AddedWaitP99Ms: millis(t.Wait.Quantile(0.99)), Promise: b.promise(name),
 		})
 	}
 	for _, p := range b.pools {
@@ -83,11 +80,7 @@ func (b *Brain) poolStatus(now mono.Time, p *pool) []*pb.ResourceStatus {
 		}
 		return s
 	}
-	whole, latency := describe(&p.resource), pooled(p.gateTest.batches)
-	// The p99 of a few calls is only their slowest, and would make any pool look harmed.
-	if latency.quiet.Count() >= minQuietCalls || whole.Harmed {
-		whole.ActiveP99Ms, whole.QuietP99Ms = millis(latency.active.Quantile(0.99)), millis(latency.quiet.Quantile(0.99))
-	}
+	whole := describe(&p.resource)
 	terms := named(b.out.Terms.GetPools(), p.Name)
 	whole.Price, whole.Closed = terms.GetPrice(), terms == nil || terms.Closed || p.cores == 0
 	if p.Local {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/client/choose"
-	"github.com/lanternfeed/ebb/internal/control/meter"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -29,23 +28,6 @@ func TestBaselineUseIsTrueOrUnknown(t *testing.T) {
 	w.gates = nil
 	if w.run(5 * time.Second); !web().UseUnknown {
 		t.Errorf("with no reports: %v", web())
-	}
-}
-
-func TestAFewQuietCallsGiveNoP99(t *testing.T) {
-	t.Parallel()
-	for calls, known := range map[int]bool{4: false, 400: true} {
-		w := newWorld(t, noLevers)
-		var quiet, active meter.Sketch
-		for i := range 40 * calls {
-			if active.Add(w.usual()); i < calls {
-				quiet.Add(w.usual())
-			}
-		}
-		w.brain.pools[0].gateTest.batches = []harmSample{{quiet, active}}
-		if got := w.brain.Status(w.now).Resources[0]; (got.QuietP99Ms > 0) != known || (got.ActiveP99Ms > 0) != known {
-			t.Errorf("from %d quiet calls: %v", calls, got)
-		}
 	}
 }
 

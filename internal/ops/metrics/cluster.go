@@ -1,7 +1,6 @@
 package metrics
 
 import (
-	"github.com/lanternfeed/ebb/internal/harm"
 	"github.com/lanternfeed/ebb/internal/ops/promsink"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -65,25 +64,7 @@ func endpoint(s promsink.Sink, e *pb.EndpointStatus) {
 	s.Gauge("ebb_endpoint_cutoff_seconds", "How long after a request's start a finished baseline may be held.", e.GetCutoffMs()*secondsPerMilli)
 	s.Gauge("ebb_endpoint_added_wait_p50_seconds", "The median wait added to requests that attempted a plan.", e.GetAddedWaitP50Ms()*secondsPerMilli)
 	s.Gauge("ebb_endpoint_added_wait_p99_seconds", "The p99 of the wait added to requests that attempted a plan.", e.GetAddedWaitP99Ms()*secondsPerMilli)
-	found := e.GetPromise()
-	for standing := range harm.Broken + 1 {
-		var is float64
-		if harm.Standing(found.GetStanding()) == standing {
-			is = 1
-		}
-		s.With("standing", standing.String()).Gauge("ebb_endpoint_promise", "1 for what is known of the latency promise.", is)
-	}
-	if found != nil {
-		ratio(s.With("quantile", "0.99"), found.P99)
-		ratio(s.With("quantile", "0.5"), found.Median)
-	}
-}
-
-func ratio(s promsink.Sink, r *pb.Ratio) {
-	const name, help = "ebb_endpoint_slowdown_ratio", "Replies' time over what it would be with no extra work, with a 95% interval."
-	s.With("bound", "estimate").Gauge(name, help, r.GetEstimate())
-	s.With("bound", "low").Gauge(name, help, r.GetLow())
-	s.With("bound", "high").Gauge(name, help, r.GetHigh())
+	promise(s, e.GetPromise())
 }
 
 func resource(s promsink.Sink, r *pb.ResourceStatus) {
@@ -99,8 +80,6 @@ func resource(s promsink.Sink, r *pb.ResourceStatus) {
 		return
 	}
 	s.Flag("ebb_pool_harmed", "Whether the budget was cut for harm to baseline lately.", r.GetHarmed())
-	s.Gauge("ebb_pool_p99_seconds", "Baseline's p99 at the gates while they do extra work; 0 until known.", r.GetActiveP99Ms()*secondsPerMilli)
-	s.Gauge("ebb_pool_quiet_p99_seconds", "Baseline's p99 at the gates while they are quiet; 0 until known.", r.GetQuietP99Ms()*secondsPerMilli)
 }
 
 func globalCap(s promsink.Sink, c *pb.CapStatus) {

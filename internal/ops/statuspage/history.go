@@ -23,11 +23,15 @@ type panel struct {
 }
 
 var panels = [...]panel{
-	{title: "Baseline p99 against the quiet reference", caption: "At the gates, with extra work and without.", unit: "ms",
-		read: eachPool(func(pool *pb.ResourceStatus, r reading) {
-			r.ifKnown(pool.GetPool(), pool.GetActiveP99Ms())
-			r.ifKnown(pool.GetPool()+" quiet", pool.GetQuietP99Ms())
-		})},
+	{title: "p99 against no extra work", caption: "Replies, with their holds. The promise is 1.1 or less.",
+		read: func(s *pb.PolicyStatus, r reading) {
+			for _, e := range s.GetEndpoints() {
+				p99 := e.GetPromise().GetP99()
+				r.ifKnown(e.GetName(), p99.GetEstimate())
+				r.ifKnown(e.GetName()+" at least", p99.GetLow())
+				r.ifKnown(e.GetName()+" at most", p99.GetHigh())
+			}
+		}},
 	{title: "Baseline p99 and the cutoff", caption: "At the clients. No reply waits for a plan past the cutoff.", unit: "ms",
 		read: func(s *pb.PolicyStatus, r reading) {
 			for _, e := range s.GetEndpoints() {

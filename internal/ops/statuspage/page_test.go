@@ -26,13 +26,16 @@ func statusAt(second int) *pb.ClusterStatus {
 		Leader: "127.0.0.1:7400", Epoch: 2, Relays: 2, Clients: 83, Gates: 21, Controls: &pb.Controls{Limit: 1},
 		Policy: &pb.PolicyStatus{
 			RequestsPerS: 1500, Coverage: 0.41, WastedShare: 0.06, Reasons: map[string]float64{"enhanced": 0.41, "low_value": 0.59},
-			Endpoints: []*pb.EndpointStatus{{Name: "home", BaselineP50Ms: 21, BaselineP99Ms: 60 + 2*wave, CutoffMs: 51}},
+			Endpoints: []*pb.EndpointStatus{{Name: "home", BaselineP50Ms: 21, BaselineP99Ms: 60 + 2*wave, CutoffMs: 51, Promise: &pb.PromiseStatus{
+				Standing: pb.PromiseStanding_PROMISE_STANDING_KEPT, SpanS: 1500,
+				P99: &pb.Ratio{Estimate: 1.02 + wave/100, Low: 0.95, High: 1.08}, Median: &pb.Ratio{Estimate: 1.41, Low: 1.38, High: 1.44},
+			}}},
 			Plans: []*pb.PlanStatus{
 				{Name: "deep", Mode: pb.PlanMode_PLAN_MODE_LIVE, Users: 1, Coverage: 0.15 + 0.01*wave},
 				{Name: "重い", Version: markup, Mode: pb.PlanMode_PLAN_MODE_LIVE, Users: 1, Coverage: 0.26 * replicas},
 			},
 			Resources: []*pb.ResourceStatus{
-				{Pool: "serving", Gates: 16, Cores: 16, BaselineUse: 0.6, ExtraUse: 0.2, Share: 0.5, Price: 0.02, ActiveP99Ms: 30 + wave, QuietP99Ms: 29},
+				{Pool: "serving", Gates: 16, Cores: 16, BaselineUse: 0.6, ExtraUse: 0.2, Share: 0.5, Price: 0.02},
 				{Pool: "ranker", Opportunistic: true, Gates: uint32(5 * replicas), Cores: 5 * replicas, ExtraUse: 0.9 * replicas, Share: 1, Price: 0.05},
 			},
 		},

@@ -39,13 +39,6 @@ func millis(ms float64) string {
 	return fmt.Sprintf("%.1f ms", ms)
 }
 
-func ratio(a, b float64) string {
-	if a == 0 || b == 0 {
-		return unknown
-	}
-	return fmt.Sprintf("%.2f", a/b)
-}
-
 func rate(perSecond float64) string { return fmt.Sprintf("%.0f/s", perSecond) }
 
 func price(p float64) string { return fmt.Sprintf("%.3g", p) }

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/lanternfeed/ebb/internal/harm"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -28,40 +27,11 @@ func (t *Table) add(cells ...string) {
 	t.Rows = append(t.Rows, cells)
 }
 
-func latency(p *pb.PolicyStatus) Table {
-	t := Table{Title: "Baseline against the quiet reference", Columns: []string{"pool", "p99", "quiet p99", "ratio"}}
-	for _, r := range p.GetResources() {
-		if active, quiet := r.GetActiveP99Ms(), r.GetQuietP99Ms(); active > 0 || quiet > 0 {
-			t.add(r.GetPool(), millis(active), millis(quiet), ratio(active, quiet))
-		}
-	}
-	return t
-}
-
 func endpoints(p *pb.PolicyStatus) Table {
 	t := Table{Title: "Endpoints", Columns: []string{"endpoint", "baseline p50", "baseline p99", "cutoff", "added wait p50", "added wait p99"}}
 	for _, e := range p.GetEndpoints() {
 		t.add(e.GetName(), millis(e.GetBaselineP50Ms()), millis(e.GetBaselineP99Ms()), millis(e.GetCutoffMs()),
 			millis(e.GetAddedWaitP50Ms()), millis(e.GetAddedWaitP99Ms()))
-	}
-	return t
-}
-
-// promises is empty until some endpoint has a finding.
-func promises(p *pb.PolicyStatus) Table {
-	t := Table{Title: "Latency promise: replies over what they would be with no extra work", Columns: []string{"endpoint", "promise", "p99", "median"}}
-	if !slices.ContainsFunc(p.GetEndpoints(), func(e *pb.EndpointStatus) bool { return e.GetPromise() != nil }) {
-		return t
-	}
-	show := func(r *pb.Ratio) string {
-		if r == nil {
-			return "-"
-		}
-		return fmt.Sprintf("%.2f (%.2f to %.2f)", r.Estimate, r.Low, r.High)
-	}
-	for _, e := range p.GetEndpoints() {
-		found := e.GetPromise()
-		t.add(e.GetName(), harm.Standing(found.GetStanding()).String(), show(found.GetP99()), show(found.GetMedian()))
 	}
 	return t
 }

@@ -45,7 +45,7 @@ func New(s *pb.ClusterStatus) View {
 		Cluster: fmt.Sprintf("Leader %s (epoch %d). Relays %d, clients %d, gates %d. Next tick in %.0f s.",
 			s.GetLeader(), s.GetEpoch(), s.GetRelays(), s.GetClients(), s.GetGates(), p.GetNextTickS()),
 	}
-	for _, t := range []Table{services(s), promises(p), latency(p), endpoints(p), plans(p), resources(p), zones(s), zonePools(p), stores(p), caps(p), endings(p)} {
+	for _, t := range []Table{services(s), promises(p), endpoints(p), plans(p), resources(p), zones(s), zonePools(p), stores(p), caps(p), endings(p)} {
 		if len(t.Rows) > 0 {
 			v.Tables = append(v.Tables, t)
 		}
@@ -75,6 +75,7 @@ func warnings(s *pb.ClusterStatus) (notes []Note) {
 	if n := s.GetUnstoppedGates(); n > 0 {
 		notes = append(notes, Note{Bad, fmt.Sprintf("Gates that still run extra work, or have yet to answer: %d. `ebb stop --wait` names them.", n)})
 	}
+	notes = append(notes, brokenPromises(s.GetPolicy())...)
 	if limit := s.GetControls().GetLimit(); limit < 1 {
 		notes = append(notes, Note{Idle, fmt.Sprintf("Limited to %s of spare capacity. `ebb limit 100%%` lifts the limit.", Percent(limit))})
 	}

@@ -291,12 +291,11 @@ type EndpointStatus struct {
 	// 0 until enough requests have been seen.
 	CutoffMs float64 `protobuf:"fixed64,4,opt,name=cutoff_ms,json=cutoffMs,proto3" json:"cutoff_ms,omitempty"`
 	// Over requests that attempted a plan.
-	AddedWaitP50Ms float64 `protobuf:"fixed64,5,opt,name=added_wait_p50_ms,json=addedWaitP50Ms,proto3" json:"added_wait_p50_ms,omitempty"`
-	AddedWaitP99Ms float64 `protobuf:"fixed64,6,opt,name=added_wait_p99_ms,json=addedWaitP99Ms,proto3" json:"added_wait_p99_ms,omitempty"`
-	// Absent until there is enough to go by.
-	Promise       *PromiseStatus `protobuf:"bytes,80,opt,name=promise,proto3" json:"promise,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AddedWaitP50Ms float64        `protobuf:"fixed64,5,opt,name=added_wait_p50_ms,json=addedWaitP50Ms,proto3" json:"added_wait_p50_ms,omitempty"`
+	AddedWaitP99Ms float64        `protobuf:"fixed64,6,opt,name=added_wait_p99_ms,json=addedWaitP99Ms,proto3" json:"added_wait_p99_ms,omitempty"`
+	Promise        *PromiseStatus `protobuf:"bytes,80,opt,name=promise,proto3" json:"promise,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *EndpointStatus) Reset() {
@@ -395,9 +394,6 @@ type ResourceStatus struct {
 	// Value per CPU-millisecond.
 	Price  float64 `protobuf:"fixed64,10,opt,name=price,proto3" json:"price,omitempty"`
 	Closed bool    `protobuf:"varint,11,opt,name=closed,proto3" json:"closed,omitempty"`
-	// Baseline's p99 at the pool's gates with and without extra work. Pools only, and 0 until known.
-	ActiveP99Ms float64 `protobuf:"fixed64,12,opt,name=active_p99_ms,json=activeP99Ms,proto3" json:"active_p99_ms,omitempty"`
-	QuietP99Ms  float64 `protobuf:"fixed64,13,opt,name=quiet_p99_ms,json=quietP99Ms,proto3" json:"quiet_p99_ms,omitempty"`
 	// The share was cut for harm to baseline lately.
 	Harmed bool `protobuf:"varint,14,opt,name=harmed,proto3" json:"harmed,omitempty"`
 	// No gate has reported lately, so baseline_use and extra_use mean nothing.
@@ -513,20 +509,6 @@ func (x *ResourceStatus) GetClosed() bool {
 		return x.Closed
 	}
 	return false
-}
-
-func (x *ResourceStatus) GetActiveP99Ms() float64 {
-	if x != nil {
-		return x.ActiveP99Ms
-	}
-	return 0
-}
-
-func (x *ResourceStatus) GetQuietP99Ms() float64 {
-	if x != nil {
-		return x.QuietP99Ms
-	}
-	return 0
 }
 
 func (x *ResourceStatus) GetHarmed() bool {
@@ -3199,7 +3181,7 @@ var File_ebb_v1_status_proto protoreflect.FileDescriptor
 
 const file_ebb_v1_status_proto_rawDesc = "" +
 	"\n" +
-	"\x13ebb/v1/status.proto\x12\x06ebb.v1\x1a\x15ebb/v1/features.proto\x1a\x12ebb/v1/terms.proto\x1a\x12ebb/v1/trial.proto\"\xb7\x06\n" +
+	"\x13ebb/v1/status.proto\x12\x06ebb.v1\x1a\x15ebb/v1/features.proto\x1a\x14ebb/v1/promise.proto\x1a\x12ebb/v1/terms.proto\x1a\x12ebb/v1/trial.proto\"\xb7\x06\n" +
 	"\fPolicyStatus\x12\x18\n" +
 	"\astopped\x18\x01 \x01(\bR\astopped\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x01R\x05limit\x12\x18\n" +
@@ -3234,7 +3216,7 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\tcutoff_ms\x18\x04 \x01(\x01R\bcutoffMs\x12)\n" +
 	"\x11added_wait_p50_ms\x18\x05 \x01(\x01R\x0eaddedWaitP50Ms\x12)\n" +
 	"\x11added_wait_p99_ms\x18\x06 \x01(\x01R\x0eaddedWaitP99Ms\x12/\n" +
-	"\apromise\x18P \x01(\v2\x15.ebb.v1.PromiseStatusR\apromise\"\xc6\x03\n" +
+	"\apromise\x18P \x01(\v2\x15.ebb.v1.PromiseStatusR\apromise\"\x8c\x03\n" +
 	"\x0eResourceStatus\x12\x12\n" +
 	"\x04pool\x18\x01 \x01(\tR\x04pool\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\tR\x05shard\x12$\n" +
@@ -3248,14 +3230,11 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\x05share\x18\t \x01(\x01R\x05share\x12\x14\n" +
 	"\x05price\x18\n" +
 	" \x01(\x01R\x05price\x12\x16\n" +
-	"\x06closed\x18\v \x01(\bR\x06closed\x12\"\n" +
-	"\ractive_p99_ms\x18\f \x01(\x01R\vactiveP99Ms\x12 \n" +
-	"\fquiet_p99_ms\x18\r \x01(\x01R\n" +
-	"quietP99Ms\x12\x16\n" +
+	"\x06closed\x18\v \x01(\bR\x06closed\x12\x16\n" +
 	"\x06harmed\x18\x0e \x01(\bR\x06harmed\x12\x1f\n" +
 	"\vuse_unknown\x18\x0f \x01(\bR\n" +
 	"useUnknown\x12\x14\n" +
-	"\x05local\x18\x14 \x01(\bR\x05local\"\x8c\x02\n" +
+	"\x05local\x18\x14 \x01(\bR\x05localJ\x04\b\f\x10\rJ\x04\b\r\x10\x0e\"\x8c\x02\n" +
 	"\vStoreStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x01R\x05limit\x12\x1b\n" +
@@ -3639,6 +3618,7 @@ func file_ebb_v1_status_proto_init() {
 		return
 	}
 	file_ebb_v1_features_proto_init()
+	file_ebb_v1_promise_proto_init()
 	file_ebb_v1_terms_proto_init()
 	file_ebb_v1_trial_proto_init()
 	file_ebb_v1_status_proto_msgTypes[9].OneofWrappers = []any{}

@@ -21,55 +21,6 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-type PromiseStanding int32
-
-const (
-	PromiseStanding_PROMISE_STANDING_NOT_YET_KNOWN PromiseStanding = 0
-	PromiseStanding_PROMISE_STANDING_KEPT          PromiseStanding = 1
-	PromiseStanding_PROMISE_STANDING_BROKEN        PromiseStanding = 2
-)
-
-// Enum value maps for PromiseStanding.
-var (
-	PromiseStanding_name = map[int32]string{
-		0: "PROMISE_STANDING_NOT_YET_KNOWN",
-		1: "PROMISE_STANDING_KEPT",
-		2: "PROMISE_STANDING_BROKEN",
-	}
-	PromiseStanding_value = map[string]int32{
-		"PROMISE_STANDING_NOT_YET_KNOWN": 0,
-		"PROMISE_STANDING_KEPT":          1,
-		"PROMISE_STANDING_BROKEN":        2,
-	}
-)
-
-func (x PromiseStanding) Enum() *PromiseStanding {
-	p := new(PromiseStanding)
-	*p = x
-	return p
-}
-
-func (x PromiseStanding) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (PromiseStanding) Descriptor() protoreflect.EnumDescriptor {
-	return file_ebb_v1_trial_proto_enumTypes[0].Descriptor()
-}
-
-func (PromiseStanding) Type() protoreflect.EnumType {
-	return &file_ebb_v1_trial_proto_enumTypes[0]
-}
-
-func (x PromiseStanding) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use PromiseStanding.Descriptor instead.
-func (PromiseStanding) EnumDescriptor() ([]byte, []int) {
-	return file_ebb_v1_trial_proto_rawDescGZIP(), []int{0}
-}
-
 // Trial is a harm.Schedule. Slices are numbered by the clock that leases carry.
 type Trial struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -369,128 +320,6 @@ func (x *TrialCut) GetFloor() float64 {
 	return 0
 }
 
-// PromiseStatus is a harm.Finding.
-type PromiseStatus struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Standing      PromiseStanding        `protobuf:"varint,1,opt,name=standing,proto3,enum=ebb.v1.PromiseStanding" json:"standing,omitempty"`
-	P99           *Ratio                 `protobuf:"bytes,2,opt,name=p99,proto3" json:"p99,omitempty"`
-	Median        *Ratio                 `protobuf:"bytes,3,opt,name=median,proto3" json:"median,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *PromiseStatus) Reset() {
-	*x = PromiseStatus{}
-	mi := &file_ebb_v1_trial_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PromiseStatus) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PromiseStatus) ProtoMessage() {}
-
-func (x *PromiseStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_trial_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PromiseStatus.ProtoReflect.Descriptor instead.
-func (*PromiseStatus) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_trial_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *PromiseStatus) GetStanding() PromiseStanding {
-	if x != nil {
-		return x.Standing
-	}
-	return PromiseStanding_PROMISE_STANDING_NOT_YET_KNOWN
-}
-
-func (x *PromiseStatus) GetP99() *Ratio {
-	if x != nil {
-		return x.P99
-	}
-	return nil
-}
-
-func (x *PromiseStatus) GetMedian() *Ratio {
-	if x != nil {
-		return x.Median
-	}
-	return nil
-}
-
-// Ratio is a time over what it would be with no extra work. The interval holds the truth 19 times in 20.
-type Ratio struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Estimate      float64                `protobuf:"fixed64,1,opt,name=estimate,proto3" json:"estimate,omitempty"`
-	Low           float64                `protobuf:"fixed64,2,opt,name=low,proto3" json:"low,omitempty"`
-	High          float64                `protobuf:"fixed64,3,opt,name=high,proto3" json:"high,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Ratio) Reset() {
-	*x = Ratio{}
-	mi := &file_ebb_v1_trial_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Ratio) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Ratio) ProtoMessage() {}
-
-func (x *Ratio) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_trial_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Ratio.ProtoReflect.Descriptor instead.
-func (*Ratio) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_trial_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *Ratio) GetEstimate() float64 {
-	if x != nil {
-		return x.Estimate
-	}
-	return 0
-}
-
-func (x *Ratio) GetLow() float64 {
-	if x != nil {
-		return x.Low
-	}
-	return 0
-}
-
-func (x *Ratio) GetHigh() float64 {
-	if x != nil {
-		return x.High
-	}
-	return 0
-}
-
 var File_ebb_v1_trial_proto protoreflect.FileDescriptor
 
 const file_ebb_v1_trial_proto_rawDesc = "" +
@@ -520,19 +349,7 @@ const file_ebb_v1_trial_proto_rawDesc = "" +
 	"\x04rest\x18\x06 \x01(\x01R\x04rest\x12\x14\n" +
 	"\x05climb\x18\a \x01(\x01R\x05climb\x12\x1a\n" +
 	"\bevidence\x18\b \x01(\tR\bevidence\x12\x14\n" +
-	"\x05floor\x18\t \x01(\x01R\x05floor\"\x8c\x01\n" +
-	"\rPromiseStatus\x123\n" +
-	"\bstanding\x18\x01 \x01(\x0e2\x17.ebb.v1.PromiseStandingR\bstanding\x12\x1f\n" +
-	"\x03p99\x18\x02 \x01(\v2\r.ebb.v1.RatioR\x03p99\x12%\n" +
-	"\x06median\x18\x03 \x01(\v2\r.ebb.v1.RatioR\x06median\"I\n" +
-	"\x05Ratio\x12\x1a\n" +
-	"\bestimate\x18\x01 \x01(\x01R\bestimate\x12\x10\n" +
-	"\x03low\x18\x02 \x01(\x01R\x03low\x12\x12\n" +
-	"\x04high\x18\x03 \x01(\x01R\x04high*m\n" +
-	"\x0fPromiseStanding\x12\"\n" +
-	"\x1ePROMISE_STANDING_NOT_YET_KNOWN\x10\x00\x12\x19\n" +
-	"\x15PROMISE_STANDING_KEPT\x10\x01\x12\x1b\n" +
-	"\x17PROMISE_STANDING_BROKEN\x10\x02B/Z-github.com/lanternfeed/ebb/proto/ebb/v1;ebbv1b\x06proto3"
+	"\x05floor\x18\t \x01(\x01R\x05floorB/Z-github.com/lanternfeed/ebb/proto/ebb/v1;ebbv1b\x06proto3"
 
 var (
 	file_ebb_v1_trial_proto_rawDescOnce sync.Once
@@ -546,28 +363,21 @@ func file_ebb_v1_trial_proto_rawDescGZIP() []byte {
 	return file_ebb_v1_trial_proto_rawDescData
 }
 
-var file_ebb_v1_trial_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ebb_v1_trial_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_ebb_v1_trial_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_ebb_v1_trial_proto_goTypes = []any{
-	(PromiseStanding)(0),  // 0: ebb.v1.PromiseStanding
-	(*Trial)(nil),         // 1: ebb.v1.Trial
-	(*TrialPhase)(nil),    // 2: ebb.v1.TrialPhase
-	(*TrialLevel)(nil),    // 3: ebb.v1.TrialLevel
-	(*TrialCut)(nil),      // 4: ebb.v1.TrialCut
-	(*PromiseStatus)(nil), // 5: ebb.v1.PromiseStatus
-	(*Ratio)(nil),         // 6: ebb.v1.Ratio
+	(*Trial)(nil),      // 0: ebb.v1.Trial
+	(*TrialPhase)(nil), // 1: ebb.v1.TrialPhase
+	(*TrialLevel)(nil), // 2: ebb.v1.TrialLevel
+	(*TrialCut)(nil),   // 3: ebb.v1.TrialCut
 }
 var file_ebb_v1_trial_proto_depIdxs = []int32{
-	2, // 0: ebb.v1.Trial.phases:type_name -> ebb.v1.TrialPhase
-	3, // 1: ebb.v1.TrialPhase.plans:type_name -> ebb.v1.TrialLevel
-	0, // 2: ebb.v1.PromiseStatus.standing:type_name -> ebb.v1.PromiseStanding
-	6, // 3: ebb.v1.PromiseStatus.p99:type_name -> ebb.v1.Ratio
-	6, // 4: ebb.v1.PromiseStatus.median:type_name -> ebb.v1.Ratio
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	1, // 0: ebb.v1.Trial.phases:type_name -> ebb.v1.TrialPhase
+	2, // 1: ebb.v1.TrialPhase.plans:type_name -> ebb.v1.TrialLevel
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_trial_proto_init() }
@@ -580,14 +390,13 @@ func file_ebb_v1_trial_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ebb_v1_trial_proto_rawDesc), len(file_ebb_v1_trial_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   6,
+			NumEnums:      0,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_ebb_v1_trial_proto_goTypes,
 		DependencyIndexes: file_ebb_v1_trial_proto_depIdxs,
-		EnumInfos:         file_ebb_v1_trial_proto_enumTypes,
 		MessageInfos:      file_ebb_v1_trial_proto_msgTypes,
 	}.Build()
 	File_ebb_v1_trial_proto = out.File

@@ -1,0 +1,134 @@
+package e2e_test
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/lanternfeed/ebb"
+	"github.com/lanternfeed/ebb/internal/base/bubble"
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
+	"github.com/lanternfeed/ebb/internal/ops/admin"
+	"github.com/lanternfeed/ebb/internal/ops/metrics"
+	"github.com/lanternfeed/ebb/internal/ops/server"
+	"github.com/lanternfeed/ebb/internal/ops/statusview"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// promised is a service whose baseline passes through no gate. That takes 10 ms, or 40 for a third of the requests.
+type promised struct {
+	*testing.T
+	server *server.Server
+	op     *admin.Client
+}
+
+// startPromised has a plan that takes some time on a replica. If it harms, baselines that meet one take twice as long.
+func startPromised(t *testing.T, endpoint string, rate float64, plan time.Duration, harms bool) *promised {
+	s := startServer(t, fmt.Sprintf("pools: {model: {kind: opportunistic}}\nendpoints: {home: {%s}}\nplans: {better: {uses: {model: %v}, mode: live}}", endpoint, plan))
+	addModel(t, s, 64)
+	client := startClient(t, s)
+	var planned atomic.Int64
+	plans := ebb.Plans[bool]{"better": func(ctx context.Context) (bool, error) {
+		planned.Store(time.Now().UnixNano())
+		return true, callModel(ctx, plan)
+	}}
+	offer(t, rate, func(random *rand.Rand) func() {
+		takes := []time.Duration{10, 10, 40}[random.IntN(3)] * time.Millisecond
+		return func() {
+			_, err := ebb.Do(context.Background(), client, ebb.Request{Endpoint: "home"}, func(context.Context) (bool, error) {
+				if time.Sleep(takes); harms && time.Since(time.Unix(0, planned.Load())) < takes+30*time.Millisecond {
+					time.Sleep(takes)
+				}
+				return false, nil
+			}, plans)
+			if err != nil {
+				t.Error(err)
+			}
+		}
+	})
+	return &promised{t, s, operate(t, s)}
+}
+
+// await returns the first finding that has a standing and a p99, and checks that the command's words and the metrics agree with it.
+func (p *promised) await(want pb.PromiseStanding, words string) (found *pb.PromiseStatus) {
+	p.Helper()
+	status := &pb.ClusterStatus{}
+	for start := time.Now(); found == nil || found.Standing != want || found.P99 == nil && want != notYetKnown; {
+		if time.Sleep(2 * time.Second); time.Since(start) > 9*time.Minute {
+			p.Fatalf("the promise is still %v", found)
+		}
+		var err error
+		if status, err = p.op.Status(p.Context()); err != nil {
+			p.Fatal(err)
+		}
+		for _, e := range status.GetPolicy().GetEndpoints() {
+			if found = e.Promise; found.GetStanding() != want && found.GetStanding() != notYetKnown {
+				p.Fatalf("the promise is %v", found)
+			}
+		}
+	}
+	p.Log(found)
+	if view := fmt.Sprint(statusview.New(status)); !strings.Contains(view, words) {
+		p.Errorf("status lacks %q: %s", words, view)
+	}
+	registry, page := prometheus.NewRegistry(), httptest.NewRecorder()
+	registry.MustRegister(metrics.Server{Stats: p.server.Stats, Status: func(context.Context) (*pb.ClusterStatus, error) { return status, nil }}.Collector())
+	promhttp.HandlerFor(registry, promhttp.HandlerOpts{}).ServeHTTP(page, httptest.NewRequest(http.MethodGet, "/", nil))
+	high := "NaN"
+	if found.P99 != nil {
+		high = fmt.Sprint(found.P99.High)
+	}
+	for _, series := range []string{
+		`ebb_endpoint_promise{endpoint="home",endpoint_name="home",standing="` + statusview.Standing(want) + `"} 1`,
+		`ebb_endpoint_p99_ratio{bound="high",endpoint="home",endpoint_name="home"} ` + high,
+	} {
+		if !strings.Contains(page.Body.String(), series) {
+			p.Errorf("the metrics lack %s:\n%s", series, page.Body)
+		}
+	}
+	return found
+}
+
+const notYetKnown = pb.PromiseStanding_PROMISE_STANDING_NOT_YET_KNOWN
+
+func TestThePromiseIsNotYetKnownAndThenKept(t *testing.T) {
+	slowtest.Sweep(t)
+	bubble.Test(t, func(t *testing.T) {
+		p := startPromised(t, "", 100, 20*time.Millisecond, false)
+		p.await(notYetKnown, "[home not yet known - -")
+		if found := p.await(pb.PromiseStanding_PROMISE_STANDING_KEPT, "[home kept 1.0"); found.Median.Low < 1.8 || found.Median.High > 2.4 {
+			t.Errorf("most replies are held for twice baseline's time, and the median's ratio is %v", found.Median)
+		}
+	})
+}
+
+func TestABrokenPromiseIsShownUntilAnOperatorActs(t *testing.T) {
+	slowtest.Sweep(t)
+	bubble.Test(t, func(t *testing.T) {
+		p := startPromised(t, "", 400, 5*time.Millisecond, true)
+		if found := p.await(pb.PromiseStanding_PROMISE_STANDING_BROKEN, `{bad The latency promise is BROKEN on endpoint "home"`); found.P99.Low > 2 || found.P99.High < 2 {
+			t.Errorf("slow baselines take twice as long, and p99's ratio is %v", found.P99)
+		}
+		fatalOnError(t)(p.op.StopIn(t.Context(), admin.Author{}, admin.Scope{}))
+		p.await(notYetKnown, "[home not yet known")
+	})
+}
+
+func TestHoldsCountWhereThePromiseIsWaived(t *testing.T) {
+	slowtest.Sweep(t)
+	bubble.Test(t, func(t *testing.T) {
+		p := startPromised(t, "cutoff: 90ms, allow_slower_p99: true", 100, 60*time.Millisecond, false)
+		if found := p.await(pb.PromiseStanding_PROMISE_STANDING_WAIVED, "[home waived 1.5"); found.P99.Estimate < 1.4 || found.P99.High > 1.7 {
+			t.Errorf("replies are held for 1.5 times baseline's p99, and its ratio is %v", found.P99)
+		}
+	})
+}
