@@ -31,8 +31,8 @@ type promised struct {
 	op     *admin.Client
 }
 
-// startPromised has a plan that takes some time on a replica. If it harms, baselines that meet one take twice as long.
-func startPromised(t *testing.T, endpoint string, rate float64, plan time.Duration, harms bool) *promised {
+// startPromised has a plan that takes some time on a replica. A baseline takes twice as long if one starts from 30 ms before it to exposed after its start.
+func startPromised(t *testing.T, endpoint string, rate float64, plan, exposed time.Duration) *promised {
 	s := startServer(t, fmt.Sprintf("pools: {model: {kind: opportunistic}}\nendpoints: {home: {%s}}\nplans: {better: {uses: {model: %v}, mode: live}}", endpoint, plan))
 	addModel(t, s, 64)
 	client := startClient(t, s)
@@ -45,9 +45,11 @@ func startPromised(t *testing.T, endpoint string, rate float64, plan time.Durati
 		takes := []time.Duration{10, 10, 40}[random.IntN(3)] * time.Millisecond
 		return func() {
 			_, err := ebb.Do(context.Background(), client, ebb.Request{Endpoint: "home"}, func(context.Context) (bool, error) {
-				if time.Sleep(takes); harms && time.Since(time.Unix(0, planned.Load())) < takes+30*time.Millisecond {
+				early := min(exposed, takes)
+				if time.Sleep(early); exposed > 0 && time.Since(time.Unix(0, planned.Load())) < early+30*time.Millisecond {
 					time.Sleep(takes)
 				}
+				time.Sleep(takes - early)
 				return false, nil
 			}, plans)
 			if err != nil {
@@ -76,7 +78,7 @@ func (p *promised) await(want pb.PromiseStanding, words string) (found *pb.Promi
 			}
 		}
 	}
-	p.Log(found)
+	p.Log(found, status.Policy.Cuts)
 	if view := fmt.Sprint(statusview.New(status)); !strings.Contains(view, words) {
 		p.Errorf("status lacks %q: %s", words, view)
 	}
@@ -103,7 +105,7 @@ const notYetKnown = pb.PromiseStanding_PROMISE_STANDING_NOT_YET_KNOWN
 func TestThePromiseIsNotYetKnownAndThenKept(t *testing.T) {
 	slowtest.Sweep(t)
 	bubble.Test(t, func(t *testing.T) {
-		p := startPromised(t, "", 100, 20*time.Millisecond, false)
+		p := startPromised(t, "", 100, 20*time.Millisecond, 0)
 		p.await(notYetKnown, "[home not yet known - -")
 		if found := p.await(pb.PromiseStanding_PROMISE_STANDING_KEPT, "[home kept 1.0"); found.Median.Low < 1.8 || found.Median.High > 2.4 {
 			t.Errorf("most replies are held for twice baseline's time, and the median's ratio is %v", found.Median)
@@ -114,7 +116,7 @@ func TestThePromiseIsNotYetKnownAndThenKept(t *testing.T) {
 func TestABrokenPromiseIsShownUntilAnOperatorActs(t *testing.T) {
 	slowtest.Sweep(t)
 	bubble.Test(t, func(t *testing.T) {
-		p := startPromised(t, "", 400, 5*time.Millisecond, true)
+		p := startPromised(t, "", 400, 5*time.Millisecond, time.Millisecond)
 		if found := p.await(pb.PromiseStanding_PROMISE_STANDING_BROKEN, `{bad The latency promise is BROKEN on endpoint "home"`); found.P99.Low > 2 || found.P99.High < 2 {
 			t.Errorf("slow baselines take twice as long, and p99's ratio is %v", found.P99)
 		}
@@ -123,10 +125,25 @@ func TestABrokenPromiseIsShownUntilAnOperatorActs(t *testing.T) {
 	})
 }
 
+// The slices that are off then have the same p99 as the rest, from the requests that run on into the next.
+func TestHarmThatReachesTheEndOfASliceIsNotMissed(t *testing.T) {
+	slowtest.Sweep(t)
+	bubble.Test(t, func(t *testing.T) {
+		p := startPromised(t, "", 400, 5*time.Millisecond, time.Hour)
+		time.Sleep(2 * time.Minute)
+		status, err := p.op.Status(t.Context())
+		fatalOnError(t)(nil, err)
+		t.Log(statusview.New(status))
+		if found := status.Policy.Endpoints[0].Promise; found.Standing == pb.PromiseStanding_PROMISE_STANDING_KEPT || found.P99.GetHigh() < 2 {
+			t.Errorf("slow baselines take twice as long, and the promise is %v", found)
+		}
+	})
+}
+
 func TestHoldsCountWhereThePromiseIsWaived(t *testing.T) {
 	slowtest.Sweep(t)
 	bubble.Test(t, func(t *testing.T) {
-		p := startPromised(t, "cutoff: 90ms, allow_slower_p99: true", 100, 60*time.Millisecond, false)
+		p := startPromised(t, "cutoff: 90ms, allow_slower_p99: true", 100, 60*time.Millisecond, 0)
 		if found := p.await(pb.PromiseStanding_PROMISE_STANDING_WAIVED, "[home waived 1.5"); found.P99.Estimate < 1.4 || found.P99.High > 1.7 {
 			t.Errorf("replies are held for 1.5 times baseline's p99, and its ratio is %v", found.P99)
 		}

@@ -163,14 +163,25 @@ func (s *sums) ratio(share, sigmas float64) Ratio {
 		return Ratio{}
 	}
 	seen := secondsAt(s.replies.place(share))
-	// over is the ratio if they had so many standard deviations more than their due. The cube root of such a count is nearly normal.
-	over := func(sigmas float64) float64 {
-		due := math.Pow(1-1/(9*bunches)+sigmas/(3*math.Sqrt(bunches)), 3)
-		return seen / secondsAt(s.off.place(share*due))
+	// over is the ratio if they had so many standard deviations more than their due, and some share of them met extra work all the same.
+	over := func(sigmas float64, met func(seconds float64) float64) float64 {
+		due := share * math.Pow(1-1/(9*bunches)+sigmas/(3*math.Sqrt(bunches)), 3) // The cube root of such a count is nearly normal.
+		return seen / secondsAt(s.off.crossing(func(bin int) float64 {
+			return s.off.at(bin)/s.off.all() - due - met(secondsAt(float64(bin)))*max(s.baselines.at(bin)/s.baselines.all()-share, 0)
+		}))
 	}
-	r := Ratio{Estimate: over(0), High: over(sigmas) * blur}
+	r := Ratio{Estimate: over(0, outside), High: max(over(sigmas, outside), over(0, partlyOutside)) * blur}
 	if chance := math.Erfc(sigmas/math.Sqrt2) / 2; math.Exp(-bunches) < chance { // Otherwise they may well have had none.
-		r.Low = over(-sigmas) / blur
+		r.Low = over(-sigmas, func(float64) float64 { return 0 }) / blur
 	}
 	return r
 }
+
+// outside is the mean share of a request's time that is not in the slice that it counts in, and so may meet extra work.
+// It counts where it began, or where it was 0.1 s before its end.
+func outside(seconds float64) float64 {
+	return max(min(seconds, 0.1)/(2*(Slice-Washout).Seconds()), 1-Slice.Seconds()/seconds)
+}
+
+// partlyOutside is about the share of requests that have any such time. It matters if the least of it harms as much as all.
+func partlyOutside(seconds float64) float64 { return 1 - math.Pow(1-outside(seconds), 2) }

@@ -3,7 +3,6 @@ package harm
 import (
 	"math"
 	"slices"
-	"sort"
 )
 
 // A tally has a sum for each time, over the requests that took at least so long. Its bins are those of clients' reports:
@@ -85,7 +84,20 @@ func (t tally) over(place float64) float64 {
 
 // place is the one that a share of all are over. The tally must not be empty.
 func (t tally) place(share float64) float64 {
-	rank := min(max(share, 1e-12), 1) * t.all()
-	bin := t.first + sort.Search(len(t.from), func(i int) bool { return t.from[i] < rank }) - 1
-	return float64(bin) + (t.at(bin)-rank)/(t.at(bin)-t.at(bin+1))
+	return t.crossing(func(bin int) float64 { return t.at(bin) - share*t.all() })
+}
+
+// crossing is the first place at which a function of bins falls to zero, within the tally's range.
+func (t tally) crossing(f func(bin int) float64) float64 {
+	before := f(t.first)
+	for bin := t.first; bin < t.first+len(t.from); bin++ {
+		after := f(bin + 1)
+		if before <= 0 {
+			return float64(bin)
+		} else if after <= 0 {
+			return float64(bin) + before/(before-after)
+		}
+		before = after
+	}
+	return float64(t.first + len(t.from))
 }
