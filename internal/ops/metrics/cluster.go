@@ -76,10 +76,6 @@ func resource(s promsink.Sink, r *pb.ResourceStatus) {
 	}
 	s.Gauge("ebb_resource_budget_ratio", "The share of spare capacity that extra work may use.", r.GetShare())
 	s.Gauge("ebb_resource_price", "Value per CPU-millisecond.", r.GetPrice())
-	if r.GetShard() != "" {
-		return
-	}
-	s.Flag("ebb_pool_harmed", "Whether the budget was cut for harm to baseline lately.", r.GetHarmed())
 }
 
 func globalCap(s promsink.Sink, c *pb.CapStatus) {
