@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"regexp"
 	"testing"
 	"time"
 
@@ -47,7 +48,11 @@ func BenchmarkThePromiseAgainstPairs(b *testing.B) {
 			if err != nil {
 				b.Fatal(err)
 			}
-			s.DurationS, s.WarmupS = max(s.DurationS, 180), 1 // The leader leaves out no warm-up.
+			// The leader leaves out no warm-up.
+			longer := regexp.MustCompile(`duration_s: .*\nwarmup_s: .*`).ReplaceAllString(s.Source, "duration_s: 180\nwarmup_s: 1")
+			if s, err = scenario.Parse([]byte(longer)); err != nil {
+				b.Fatal(err)
+			}
 			counts := map[string]float64{}
 			count := func(what string, r *pb.Ratio, paired report.Number) {
 				if r != nil {

@@ -223,6 +223,7 @@ func (b *Brain) Stop(now mono.Time, stopped bool) {
 // command makes the very next Advance reflect an operator's change.
 func (b *Brain) command(now mono.Time, cut bool) {
 	b.stale, b.urgent, b.pricedAt = true, b.urgent || cut, now.Add(-repriceGap)
+	b.trial.Reconsider()
 }
 
 // Report takes a merged report, which the caller must not change afterwards.
