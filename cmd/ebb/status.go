@@ -60,14 +60,11 @@ func (c *explainCmd) Run(ctx context.Context, out *console) error {
 			return err
 		}
 		return out.print(why, func(w io.Writer) {
-			fmt.Fprintf(w, "%s enhances %s of requests.\n", why.GetPlan(), statusview.Percent(why.GetCoverage()))
-			if len(why.GetConstraints()) > 0 {
-				fmt.Fprintln(w, "\nKEPT OUT\tBY\tWHY")
+			for _, line := range statusview.Verdict(why) {
+				fmt.Fprintln(w, line)
 			}
-			for _, bound := range why.GetConstraints() {
-				by := strings.TrimSpace(bound.GetKind() + " " + bound.GetName())
-				fmt.Fprintf(w, "%s\t%s\t%s\n", statusview.Percent(bound.GetShare()), statusview.Printable(by), statusview.Printable(bound.GetDetail()))
-			}
+			printTable(w, statusview.WhatIfs(why))
+			printTable(w, statusview.Constraints(why))
 			printTable(w, statusview.ExplainedZones(why))
 			printTable(w, statusview.Costs(status, why.GetPlan()))
 		})

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -94,6 +95,8 @@ type Verdict struct {
 	// Eligible says that the request may get the plan. If not, the rest means nothing.
 	Eligible bool
 	choose.Option
+	// Allowed is the time that a plan has.
+	Allowed time.Duration
 	// Cost is what the plan would be charged.
 	Cost float64
 	// Best is the plan that wins the request, and Dark the best dark plan. Either may be -1.
@@ -116,7 +119,7 @@ func (m *Market) Verdicts(plan int) iter.Seq[*Verdict] {
 					Offer: &b.offer, Zone: z.Name, Share: b.share * perShare, Terms: segment, Weighed: b.reason,
 					Eligible: b.Plans&(1<<plan) != 0, Option: b.Options[plan], Cost: b.Charged(plan) * charges[plan],
 					Best: m.compiled.Best(&b.Bid, &charges, segment.Bar), Dark: m.compiled.Dark(&b.Bid, &charges, segment.Bar),
-					in: z, plan: plan, tier: i % shardTiers,
+					Allowed: b.Allowed, in: z, plan: plan, tier: i % shardTiers,
 				}) {
 					return
 				}

@@ -65,6 +65,7 @@ func (t *gateTally) addExtra(plan, stage string, p Part) {
 	if p.Finished {
 		work, p.Whole = stageTally{units: p.Units, seconds: p.CPU.Seconds()}, p.CPU
 	}
+	work.parts = uint32(math.Round(min(1/p.Share, maxEntries)))
 	if into := t.addStage(ownName(plan), ownName(stage), work); p.Finished || p.Whole > 0 {
 		into.costs.Add(p.Units/p.Share, p.Share, p.Whole)
 	}
@@ -112,9 +113,13 @@ type gateTally struct {
 
 type (
 	latencyTally struct{ quiet, active Sketch }
-	useTally     struct{ total, baseline, usable, extra, surplus, stolen, squeezed, calls, bytes, trips float64 }
-	stageTally   struct {
+	useTally     struct {
+		total, baseline, usable, extra, surplus, stolen, squeezed, calls, bytes, trips float64
+		held                                                                           table[string, float64]
+	}
+	stageTally struct {
 		units, seconds, lost float64
+		parts                uint32
 		costs                cost.Samples
 	}
 	drawTally struct{ wanted, got, squares, calls, logs float64 }
@@ -125,6 +130,7 @@ func (t *gateTally) addStage(plan, stage string, s stageTally) *stageTally {
 	into.units += amount(s.units)
 	into.seconds += amount(s.seconds)
 	into.lost += amount(s.lost)
+	into.parts = max(into.parts, min(s.parts, maxEntries))
 	return into
 }
 
@@ -141,7 +147,7 @@ func (t *gateTally) merge(r *pb.GateReport) {
 	t.active.MergeProto(r.GetActive())
 	for _, s := range r.GetStages() {
 		if len(s.Plan) <= MaxName && len(s.Stage) <= MaxName {
-			t.addStage(s.Plan, s.Stage, stageTally{units: s.Units, seconds: s.Seconds, lost: s.LostSeconds}).costs.Merge(s.Costs)
+			t.addStage(s.Plan, s.Stage, stageTally{units: s.Units, seconds: s.Seconds, lost: s.LostSeconds, parts: s.MostParts}).costs.Merge(s.Costs)
 		}
 	}
 	for _, d := range r.GetDraws() {
@@ -153,7 +159,7 @@ func (t *gateTally) report() *pb.GateReport {
 	return &pb.GateReport{
 		Use: t.use.report(), Quiet: t.quiet.Proto(), Active: t.active.Proto(),
 		Stages: list(&t.stages, func(k [2]string, s *stageTally) *pb.StageWork {
-			return &pb.StageWork{Plan: k[0], Stage: k[1], Units: s.units, Seconds: s.seconds, LostSeconds: s.lost, Costs: s.costs.Proto()}
+			return &pb.StageWork{Plan: k[0], Stage: k[1], Units: s.units, Seconds: s.seconds, LostSeconds: s.lost, MostParts: s.parts, Costs: s.costs.Proto()}
 		}),
 		Draws: list(&t.draws, func(name string, d *drawTally) *pb.CapDraw {
 			return &pb.CapDraw{Cap: name, Wanted: d.wanted, Got: d.got, Squares: d.squares, Calls: d.calls, Logs: d.logs}
@@ -171,11 +177,17 @@ func (u *useTally) merge(r *pb.GateUse) {
 	u.surplus += min(amount(r.GetSurplus()), total) - amount(-r.GetSurplus())
 	u.stolen += min(amount(r.GetStolen()), total)
 	u.squeezed += min(amount(r.GetSqueezed()), total)
+	for _, h := range r.GetHeld() {
+		*entry(&u.held, h.Reason, scanLimit) += min(amount(h.Seconds), total)
+	}
 }
 
 func (u *useTally) report() *pb.GateUse {
 	return &pb.GateUse{
 		Total: u.total, Baseline: u.baseline, Usable: u.usable, Extra: u.extra, Surplus: u.surplus, Stolen: u.stolen, Squeezed: u.squeezed,
 		Calls: u.calls, Bytes: u.bytes, TripSeconds: u.trips,
+		Held: list(&u.held, func(reason string, seconds *float64) *pb.HeldTime {
+			return &pb.HeldTime{Reason: reason, Seconds: *seconds}
+		}),
 	}
 }

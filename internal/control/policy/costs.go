@@ -21,6 +21,8 @@ type stageCost struct {
 	// unmeasured is how long it has been priced out, and doubt the share of the cost that is taken off for that.
 	unmeasured time.Duration
 	doubt      float64
+	// parts is the most that it has lately been split into.
+	parts float64
 }
 
 func (c *stageCost) perUnit() float64 { return c.measured * (1 - c.doubt) }
@@ -35,7 +37,7 @@ func (c *stageCost) add(elapsed time.Duration, w *measuredWork) {
 	} else { // Gates and relays of 0.5 send no samples.
 		c.measured = w.seconds/w.units + (c.perUnit()-w.seconds/w.units)*fade(elapsed, costMemory)
 	}
-	c.unmeasured, c.doubt = 0, 0
+	c.unmeasured, c.doubt, c.parts = 0, 0, max(float64(w.parts), c.parts*fade(elapsed, 10*time.Minute))
 }
 
 // wait lowers a cost that has gone unmeasured for longer than it is trusted, to no less than least.
@@ -144,6 +146,7 @@ type measuredWork struct {
 	stageWork
 	samples cost.Samples
 	lost    float64
+	parts   uint32
 }
 
 func (w measuredWork) ran() bool { return w.units > 0 || !w.samples.Empty() }
@@ -156,6 +159,7 @@ func (p *plan) measuredWork(r *pb.Report) []measuredWork {
 				into := &all[j]
 				into.units, into.seconds, into.lost = into.units+w.Units, into.seconds+w.Seconds, into.lost+w.LostSeconds
 				into.samples.Merge(w.Costs)
+				into.parts = max(into.parts, w.MostParts)
 			}
 		}
 	}

@@ -22,14 +22,14 @@ import (
 type cause struct{ kind, name, text string }
 
 func (c cause) sentence() string {
-	if c.kind == "failure" || c.kind == "dispatcher" { // These quote an error, which may hold anything.
+	if c.kind == "failure" || c.kind == "dispatcher" || c.kind == "twin" { // These quote a peer, which may hold anything.
 		return c.text
 	}
 	return strings.Replace(c.text, "%s", cmp.Or(c.name, `""`), 1)
 }
 
 func (c cause) constraint(share float64) *pb.Constraint {
-	return &pb.Constraint{Kind: c.kind, Name: c.name, Share: share, Detail: c.sentence()}
+	return &pb.Constraint{Kind: c.kind, Name: c.name, Share: share, Detail: c.sentence(), Remedy: c.remedy()}
 }
 
 // leastShown is the smallest share that is worth a line.
@@ -37,12 +37,14 @@ const leastShown = 0.001
 
 // A plan that fails is refused by gates that rest, and priced as one that does not finish. So these causes may follow from failures.
 const (
-	refusedText  = "The dispatcher turned %s away: its hosts had more valuable work, or it could not have finished."
+	refusedText  = "The dispatcher turned %s away: its hosts were busy or resting when these came."
 	limitedText  = "The dispatcher turned %s away: its hosts were at the operator's `ebb limit`, or had more valuable work."
 	restingText  = "The dispatcher turned %s away: its hosts were resting after another plan failed on them, or had more valuable work."
 	shardText    = "The dispatcher turned %s away: it was unlikely to get through the work on its shard in time."
 	noHostText   = "No host in the clients' cells was taking %s: they had left, were silent, or were resting after failures."
 	unlikelyText = "On endpoint %s these are unlikely to finish by the cutoff."
+	noCutoffText = "Endpoint %s has no cutoff yet, or these requests' deadlines leave no time."
+	noTimeText   = "Baseline's p99 is too short to leave any time."
 	fullText     = "Pool %s is full of more valuable work."
 	heldBackText = "Pool %s is mostly idle, but its gates hold back: their handlers may not yield, make much garbage or fail, or their hosts may be short of CPU or quota."
 	heldOutText  = "These are held out, to measure the plan's value."
@@ -82,6 +84,8 @@ func (b *Brain) Explain(_ mono.Time, name string) (*pb.Explanation, error) {
 	}
 	e := &pb.Explanation{Plan: name, Coverage: recent.share(name, choose.Enhanced), Zones: zones}
 	balance(shares, 1-e.Coverage)
+	b.blameTwins(b.plans[p], shares)
+	e.Shortfall = b.shortfall(p, recent, shares)
 	for c, share := range shares {
 		if share >= leastShown {
 			e.Constraints = append(e.Constraints, c.constraint(share))
@@ -222,7 +226,7 @@ func (b *Brain) blanketCause(p int) (cause, bool) {
 	case b.market != nil:
 		return cause{}, false
 	case len(b.out.Terms.GetEndpoints()) == 0 && slices.ContainsFunc(slices.Collect(maps.Values(b.endpoints)), func(t *tail.Tail) bool { return t.Low.P99 > 0 }):
-		return cause{"cutoff", "", "Baseline's p99 is too short to leave any time. Set a cutoff with allow_slower_p99 to wait longer."}, true
+		return cause{"cutoff", "", noTimeText}, true
 	}
 	return cause{"traffic", "", fmt.Sprintf("This leader has not seen enough requests yet: a cutoff needs %d from one endpoint.", tail.Samples)}, true
 }
@@ -270,7 +274,7 @@ func (b *Brain) causeFor(v *market.Verdict, p int) (cause, float64) {
 	case v.Weighed == choose.Ceiling:
 		return maxCoverage(segment), 1
 	case v.Weighed == choose.NoCutoff:
-		return cause{"cutoff", v.Endpoint, "Endpoint %s has no cutoff yet, or these requests' deadlines leave no time."}, 1
+		return cause{"cutoff", v.Endpoint, noCutoffText}, 1
 	case !v.Has(name):
 		return cause{"caller", name, "Callers exclude these requests, or do not offer %s for them."}, 1
 	case !v.Eligible:
@@ -329,7 +333,7 @@ func (b *Brain) dearest(p int, zone string, item market.Item) cause {
 	case closed:
 		return cause{"pool", pool.Name, "Pool %s has " + noLiveGate + ", or no spare capacity." + b.strayGate()}
 	case pool.booking(b.limit) < pool.booking(1):
-		return cause{"limit", pool.Name, fmt.Sprintf("An operator has limited extra work to %.0f%% of the spare capacity of %%s.", b.limit*100)}
+		return cause{"limit", pool.Name, fmt.Sprintf("An operator has limited extra work to %.0f%% of the spare capacity of %%s. `ebb limit 100%%` lifts that.", b.limit*100)}
 	case pool.Store:
 		return b.storeCause(pool)
 	case item.DearShard != nil:

@@ -129,7 +129,7 @@ func (b *Brain) inherited(now mono.Time) *pb.Terms {
 	terms := proto.CloneOf(h.saved.Terms)
 	terms.Endpoints, terms.CellCuts = nil, b.keptCellCuts() // A new cut is saved at once, beside older terms.
 	b.values.withdrawn.bind(terms)                          // So is an imported withdrawal.
-	terms.Trial = b.schedule() // This leader reads the slices by its own coin.
+	terms.Trial = b.schedule()                              // This leader reads the slices by its own coin.
 	for _, e := range b.cutoffs() {
 		if was := named(h.saved.Terms.Endpoints, e.Name); was != nil && was.CutoffUs < e.CutoffUs {
 			e = was

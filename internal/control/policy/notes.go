@@ -14,7 +14,7 @@ const maxNotes = 5
 
 // notes points out what would otherwise go wrong without a word.
 func (b *Brain) notes() (all []string) {
-	for _, kind := range [][]string{b.values.withdrawn.guardrailNotes(b.plans), b.values.biases(b.plans), b.strayGates(), b.strayShards(), b.unusedNames(), b.missingWorths()} {
+	for _, kind := range [][]string{b.values.withdrawn.guardrailNotes(b.plans), b.values.biases(b.plans), b.twinNotes(), b.strayGates(), b.strayShards(), b.unusedNames(), b.missingWorths()} {
 		all = append(all, firstFew(kind)...)
 	}
 	if len(b.traffic.segments) >= config.MaxSegments {

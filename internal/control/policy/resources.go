@@ -88,6 +88,7 @@ type pool struct {
 	// portions is what each of the census's zones could reach at the latest prices, if that is known.
 	portions map[string]census.Portion
 	demand   advice.Demand
+	held     heldTimes
 	// movedHere is the part of extra that learnMoves counts.
 	movedHere float64
 	// weights is how much of the pool a request of each endpoint could use.
@@ -167,6 +168,7 @@ func (p *pool) learn(elapsed time.Duration, r *pb.PoolReport) {
 	p.elapsed = p.elapsed*keep + elapsed.Seconds()
 	p.fade(keep)
 	p.add(r.GetGates().GetUse())
+	p.held.learn(keep, r.GetGates().GetUse().GetHeld())
 	if r.GetGates().GetUse().GetTotal() > 0 && p.extra > 0 {
 		p.surplusShare = ratio(p.surplus, p.total)
 	}

@@ -108,6 +108,10 @@ func (b *Brain) planStatus(i int, recent *recentEndings) *pb.PlanStatus {
 		CpuHours: p.total.used / 3600, WastedCpuHours: p.total.wasted() / 3600, Cost: p.money, EnhancedReplies: p.enhancedReplies(),
 		Troubles: b.traffic.troubles.of(p.Name, recent.requests),
 	}
+	withdrawn, _ := b.values.withdrawn.list([]*plan{p})
+	for _, w := range withdrawn {
+		s.WithdrawnFrom = append(s.WithdrawnFrom, w.Segment)
+	}
 	for reason := range choose.Reasons {
 		if reason.Attempted() || reason == choose.StoreBusy {
 			s.Attempted += recent.share(p.Name, reason)

@@ -18,6 +18,8 @@ type Sight struct {
 	Taken int
 	// Usable is the most cores that extra work can use, however idle baseline is. Zero closes the host.
 	Usable float64
+	// Held is why it is closed, for operators, or "".
+	Held string
 }
 
 // clockLag is how far behind the kernel's count of a running thread's time may be, and the sight of it.

@@ -253,6 +253,9 @@ func (s *Scheduler) Report(now mono.Time) *pb.GateReport {
 	s.Advance(now)
 	r := s.meter.Drain(now.Sub(s.report.since), max(0, s.report.busy), s.ofWorkers(max(0, s.report.usable)), s.Workers())
 	s.report.since, s.report.busy, s.report.usable = now, 0, 0
+	if s.sight.Held != "" {
+		r.Use.Held = []*pb.HeldTime{{Reason: s.sight.Held, Seconds: r.Use.Total}}
+	}
 	return r
 }
 

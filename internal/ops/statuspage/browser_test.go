@@ -20,7 +20,7 @@ import (
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
-var screenshot = flag.String("screenshot", "", "save the page as this PNG file")
+var screenshot = flag.String("screenshot", "", "save the page in PNG files whose names begin with this")
 
 func openBrowser(t *testing.T) context.Context {
 	path, err := exec.LookPath("chromium")
@@ -69,7 +69,7 @@ func TestPageFollowsTheClusterInABrowser(t *testing.T) {
 
 	act(t, browser, chromedp.Navigate(server.URL))
 	text := awaitNote("good", "41% of 1500 requests/s")
-	for _, want := range []string{"serving", "重い", markup, "Coverage by plan"} {
+	for _, want := range []string{"serving", "重い", markup, "kept", "1.41 (1.38 to 1.44)", "Coverage by plan"} {
 		if !strings.Contains(text, want) {
 			t.Errorf("the page lacks %q:\n%s", want, text)
 		}
@@ -78,18 +78,38 @@ func TestPageFollowsTheClusterInABrowser(t *testing.T) {
 	if canvases != len(panels) || images != 0 || controls != 0 {
 		t.Errorf("%d charts, %d images and %d controls; want %d, 0 and 0", canvases, images, controls, len(panels))
 	}
-	if *screenshot != "" {
-		if err := os.WriteFile(*screenshot, act(t, browser, chromedp.FullScreenshot(100)), 0o644); err != nil {
-			t.Fatal(err)
+	capture := func(suffix string) {
+		if *screenshot != "" {
+			if err := os.WriteFile(*screenshot+suffix+".png", act(t, browser, chromedp.FullScreenshot(100)), 0o644); err != nil {
+				t.Fatal(err)
+			}
 		}
 	}
+	capture("")
 
-	stopped := statusAt(200)
+	troubled := statusAt(200)
+	troubled.Policy.Reasons = map[string]float64{"enhanced": 0.3, "refused": 0.7}
+	page.observe(at(200), troubled, nil)
+	if awaitNote("warn", "70% are refused"); count("#notes .good") != 0 {
+		t.Error("the page is green while most work is refused")
+	}
+	troubled = statusAt(201)
+	endpoint := troubled.Policy.Endpoints[0]
+	endpoint.Name, troubled.Policy.Plans[0].WithdrawnFrom = markup, []string{markup}
+	endpoint.Promise.Standing, endpoint.Promise.P99 = pb.PromiseStanding_PROMISE_STANDING_BROKEN, &pb.Ratio{Estimate: 1.5, Low: 1.3, High: 1.7}
+	page.observe(at(201), troubled, nil)
+	awaitNote("bad", "p99 was 1.50 (1.30 to 1.70) times")
+	if awaitNote("bad", "deep is WITHDRAWN"); count("#notes .good, img") != 0 {
+		t.Error("the page is green while the promise is broken, or shows a name as an image")
+	}
+	capture("-troubled")
+
+	stopped := statusAt(202)
 	stopped.Controls.Stop = &pb.LoggedChange{Who: "on-call", Why: "p99 is up"}
-	page.observe(at(200), stopped, nil)
+	page.observe(at(202), stopped, nil)
 	awaitNote("bad", "STOPPED")
 
-	page.observe(at(201), nil, errors.New("no controller answered"))
+	page.observe(at(203), nil, errors.New("no controller answered"))
 	if text := awaitNote("bad", "No leader"); strings.Contains(text, "How requests ended") {
 		t.Error("old tables are shown as if they were current")
 	}

@@ -39,7 +39,7 @@ func endpoints(p *pb.PolicyStatus) Table {
 func plans(p *pb.PolicyStatus) Table {
 	t := Table{Title: "Plans", Columns: []string{"plan", "version", "mode", "users", "target", "attempted", "enhanced"}}
 	for _, plan := range p.GetPlans() {
-		t.add(plan.GetName(), plan.GetVersion(), Mode(plan.GetMode()), Percent(plan.GetUsers()),
+		t.add(plan.GetName(), plan.GetVersion(), modeAndWithdrawal(plan), Percent(plan.GetUsers()),
 			Percent(plan.GetTarget()), Percent(plan.GetAttempted()), Percent(plan.GetCoverage()))
 	}
 	return t

@@ -5,6 +5,7 @@ package statusview
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/failure"
@@ -18,6 +19,7 @@ type Tone string
 const (
 	Good Tone = "good"
 	Idle Tone = "idle"
+	Warn Tone = "warn"
 	Bad  Tone = "bad"
 )
 
@@ -44,6 +46,9 @@ func New(s *pb.ClusterStatus) View {
 		Notes: append([]Note{headline(s)}, warnings(s)...),
 		Cluster: fmt.Sprintf("Leader %s (epoch %d). Relays %d, clients %d, gates %d. Next tick in %.0f s.",
 			s.GetLeader(), s.GetEpoch(), s.GetRelays(), s.GetClients(), s.GetGates(), p.GetNextTickS()),
+	}
+	if first := &v.Notes[0]; first.Tone == Good && slices.ContainsFunc(v.Notes, func(n Note) bool { return n.Tone == Warn || n.Tone == Bad }) {
+		first.Tone = Warn
 	}
 	for _, t := range []Table{services(s), promises(p), endpoints(p), plans(p), resources(p), zones(s), zonePools(p), stores(p), caps(p), endings(p)} {
 		if len(t.Rows) > 0 {
@@ -79,6 +84,8 @@ func warnings(s *pb.ClusterStatus) (notes []Note) {
 	if limit := s.GetControls().GetLimit(); limit < 1 {
 		notes = append(notes, Note{Idle, fmt.Sprintf("Limited to %s of spare capacity. `ebb limit 100%%` lifts the limit.", Percent(limit))})
 	}
+	notes = append(notes, withdrawals(s.GetPolicy())...)
+	notes = append(notes, refusals(s.GetPolicy())...)
 	notes = append(notes, scopes(s)...)
 	notes = append(notes, cuts(s.GetPolicy())...)
 	for _, r := range s.GetPolicy().GetResources() {

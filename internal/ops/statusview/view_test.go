@@ -48,3 +48,18 @@ func TestAMissingDispatcherIsNotedByItsShareOfThePlansChosen(t *testing.T) {
 		}
 	}
 }
+
+func TestNamesAndErrorsCannotSteerATerminal(t *testing.T) {
+	const bad = "a\x1b[2J\t\nb"
+	why := &pb.Explanation{
+		Plan: bad, Constraints: []*pb.Constraint{{Kind: bad, Name: bad, Detail: bad, Remedy: bad}},
+		Shortfall: &pb.Shortfall{Pool: bad, WhatIfs: []*pb.WhatIf{{Change: bad}}},
+	}
+	view := New(&pb.ClusterStatus{Policy: &pb.PolicyStatus{
+		Plans:     []*pb.PlanStatus{{Name: bad, WithdrawnFrom: []string{bad}}},
+		Endpoints: []*pb.EndpointStatus{{Name: bad, Promise: &pb.PromiseStatus{Standing: pb.PromiseStanding_PROMISE_STANDING_BROKEN}}},
+	}})
+	if text := fmt.Sprint(Verdict(why), WhatIfs(why), Constraints(why), view); strings.ContainsAny(text, "\x1b\t\n") || !strings.Contains(text, `a\x1b[2J`) {
+		t.Errorf("the text is %q", text)
+	}
+}

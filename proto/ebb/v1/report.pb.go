@@ -1313,7 +1313,8 @@ type GateUse struct {
 	// The time of hosts that baseline nearly filled, while others took more of their cores than it left.
 	Squeezed float64 `protobuf:"fixed64,6,opt,name=squeezed,proto3" json:"squeezed,omitempty"`
 	// The part of total that is not core time, because a gate has more slots than its backend has cores.
-	Surplus       float64 `protobuf:"fixed64,20,opt,name=surplus,proto3" json:"surplus,omitempty"`
+	Surplus       float64     `protobuf:"fixed64,20,opt,name=surplus,proto3" json:"surplus,omitempty"`
+	Held          []*HeldTime `protobuf:"bytes,21,rep,name=held,proto3" json:"held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1418,6 +1419,66 @@ func (x *GateUse) GetSurplus() float64 {
 	return 0
 }
 
+func (x *GateUse) GetHeld() []*HeldTime {
+	if x != nil {
+		return x.Held
+	}
+	return nil
+}
+
+// HeldTime is the part of a GateUse's total in which twins did no extra work, for one twin.Reason.
+type HeldTime struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Reason        string                 `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
+	Seconds       float64                `protobuf:"fixed64,2,opt,name=seconds,proto3" json:"seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeldTime) Reset() {
+	*x = HeldTime{}
+	mi := &file_ebb_v1_report_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeldTime) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeldTime) ProtoMessage() {}
+
+func (x *HeldTime) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_report_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeldTime.ProtoReflect.Descriptor instead.
+func (*HeldTime) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *HeldTime) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *HeldTime) GetSeconds() float64 {
+	if x != nil {
+		return x.Seconds
+	}
+	return 0
+}
+
 // GateReport is what one gate saw since its last report.
 type GateReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1433,7 +1494,7 @@ type GateReport struct {
 
 func (x *GateReport) Reset() {
 	*x = GateReport{}
-	mi := &file_ebb_v1_report_proto_msgTypes[15]
+	mi := &file_ebb_v1_report_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1445,7 +1506,7 @@ func (x *GateReport) String() string {
 func (*GateReport) ProtoMessage() {}
 
 func (x *GateReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[15]
+	mi := &file_ebb_v1_report_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1458,7 +1519,7 @@ func (x *GateReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GateReport.ProtoReflect.Descriptor instead.
 func (*GateReport) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{15}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GateReport) GetUse() *GateUse {
@@ -1506,14 +1567,16 @@ type StageWork struct {
 	// The CPU time of the parts that did not.
 	LostSeconds float64 `protobuf:"fixed64,5,opt,name=lost_seconds,json=lostSeconds,proto3" json:"lost_seconds,omitempty"`
 	// What whole requests cost, by their size. Parts that were cut short count as in cost.Whole.
-	Costs         []*CostBand `protobuf:"bytes,7,rep,name=costs,proto3" json:"costs,omitempty"`
+	Costs []*CostBand `protobuf:"bytes,7,rep,name=costs,proto3" json:"costs,omitempty"`
+	// The most parts that any request was split into.
+	MostParts     uint32 `protobuf:"varint,8,opt,name=most_parts,json=mostParts,proto3" json:"most_parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StageWork) Reset() {
 	*x = StageWork{}
-	mi := &file_ebb_v1_report_proto_msgTypes[16]
+	mi := &file_ebb_v1_report_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1525,7 +1588,7 @@ func (x *StageWork) String() string {
 func (*StageWork) ProtoMessage() {}
 
 func (x *StageWork) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[16]
+	mi := &file_ebb_v1_report_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1538,7 +1601,7 @@ func (x *StageWork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageWork.ProtoReflect.Descriptor instead.
 func (*StageWork) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{16}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StageWork) GetPlan() string {
@@ -1583,6 +1646,13 @@ func (x *StageWork) GetCosts() []*CostBand {
 	return nil
 }
 
+func (x *StageWork) GetMostParts() uint32 {
+	if x != nil {
+		return x.MostParts
+	}
+	return 0
+}
+
 // CostBand has sums over the work whose sizes are in one half of an octave. A part counts for its share of its request.
 type CostBand struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -1598,7 +1668,7 @@ type CostBand struct {
 
 func (x *CostBand) Reset() {
 	*x = CostBand{}
-	mi := &file_ebb_v1_report_proto_msgTypes[17]
+	mi := &file_ebb_v1_report_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1610,7 +1680,7 @@ func (x *CostBand) String() string {
 func (*CostBand) ProtoMessage() {}
 
 func (x *CostBand) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[17]
+	mi := &file_ebb_v1_report_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1623,7 +1693,7 @@ func (x *CostBand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CostBand.ProtoReflect.Descriptor instead.
 func (*CostBand) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{17}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CostBand) GetCount() float32 {
@@ -1685,7 +1755,7 @@ type CapDraw struct {
 
 func (x *CapDraw) Reset() {
 	*x = CapDraw{}
-	mi := &file_ebb_v1_report_proto_msgTypes[18]
+	mi := &file_ebb_v1_report_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1697,7 +1767,7 @@ func (x *CapDraw) String() string {
 func (*CapDraw) ProtoMessage() {}
 
 func (x *CapDraw) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[18]
+	mi := &file_ebb_v1_report_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1710,7 +1780,7 @@ func (x *CapDraw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CapDraw.ProtoReflect.Descriptor instead.
 func (*CapDraw) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{18}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CapDraw) GetCap() string {
@@ -1769,7 +1839,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_ebb_v1_report_proto_msgTypes[19]
+	mi := &file_ebb_v1_report_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +1851,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[19]
+	mi := &file_ebb_v1_report_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +1864,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{19}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Report) GetClients() *ClientReport {
@@ -1849,7 +1919,7 @@ type StoreReport struct {
 
 func (x *StoreReport) Reset() {
 	*x = StoreReport{}
-	mi := &file_ebb_v1_report_proto_msgTypes[20]
+	mi := &file_ebb_v1_report_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1861,7 +1931,7 @@ func (x *StoreReport) String() string {
 func (*StoreReport) ProtoMessage() {}
 
 func (x *StoreReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[20]
+	mi := &file_ebb_v1_report_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1874,7 +1944,7 @@ func (x *StoreReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreReport.ProtoReflect.Descriptor instead.
 func (*StoreReport) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{20}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StoreReport) GetName() string {
@@ -1960,7 +2030,7 @@ type StoreTrips struct {
 
 func (x *StoreTrips) Reset() {
 	*x = StoreTrips{}
-	mi := &file_ebb_v1_report_proto_msgTypes[21]
+	mi := &file_ebb_v1_report_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1972,7 +2042,7 @@ func (x *StoreTrips) String() string {
 func (*StoreTrips) ProtoMessage() {}
 
 func (x *StoreTrips) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[21]
+	mi := &file_ebb_v1_report_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1985,7 +2055,7 @@ func (x *StoreTrips) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreTrips.ProtoReflect.Descriptor instead.
 func (*StoreTrips) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{21}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StoreTrips) GetEndpoint() string {
@@ -2023,7 +2093,7 @@ type PoolReport struct {
 
 func (x *PoolReport) Reset() {
 	*x = PoolReport{}
-	mi := &file_ebb_v1_report_proto_msgTypes[22]
+	mi := &file_ebb_v1_report_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2035,7 +2105,7 @@ func (x *PoolReport) String() string {
 func (*PoolReport) ProtoMessage() {}
 
 func (x *PoolReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[22]
+	mi := &file_ebb_v1_report_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2048,7 +2118,7 @@ func (x *PoolReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolReport.ProtoReflect.Descriptor instead.
 func (*PoolReport) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{22}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PoolReport) GetName() string {
@@ -2089,7 +2159,7 @@ type ShardUse struct {
 
 func (x *ShardUse) Reset() {
 	*x = ShardUse{}
-	mi := &file_ebb_v1_report_proto_msgTypes[23]
+	mi := &file_ebb_v1_report_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2101,7 +2171,7 @@ func (x *ShardUse) String() string {
 func (*ShardUse) ProtoMessage() {}
 
 func (x *ShardUse) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[23]
+	mi := &file_ebb_v1_report_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2114,7 +2184,7 @@ func (x *ShardUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardUse.ProtoReflect.Descriptor instead.
 func (*ShardUse) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{23}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ShardUse) GetName() string {
@@ -2148,7 +2218,7 @@ type ZoneReport struct {
 
 func (x *ZoneReport) Reset() {
 	*x = ZoneReport{}
-	mi := &file_ebb_v1_report_proto_msgTypes[24]
+	mi := &file_ebb_v1_report_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2160,7 +2230,7 @@ func (x *ZoneReport) String() string {
 func (*ZoneReport) ProtoMessage() {}
 
 func (x *ZoneReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[24]
+	mi := &file_ebb_v1_report_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2173,7 +2243,7 @@ func (x *ZoneReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ZoneReport.ProtoReflect.Descriptor instead.
 func (*ZoneReport) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{24}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ZoneReport) GetName() string {
@@ -2230,7 +2300,7 @@ type CellRequests struct {
 
 func (x *CellRequests) Reset() {
 	*x = CellRequests{}
-	mi := &file_ebb_v1_report_proto_msgTypes[25]
+	mi := &file_ebb_v1_report_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2242,7 +2312,7 @@ func (x *CellRequests) String() string {
 func (*CellRequests) ProtoMessage() {}
 
 func (x *CellRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[25]
+	mi := &file_ebb_v1_report_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2255,7 +2325,7 @@ func (x *CellRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellRequests.ProtoReflect.Descriptor instead.
 func (*CellRequests) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{25}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CellRequests) GetCell() string {
@@ -2293,7 +2363,7 @@ type ZoneUse struct {
 
 func (x *ZoneUse) Reset() {
 	*x = ZoneUse{}
-	mi := &file_ebb_v1_report_proto_msgTypes[26]
+	mi := &file_ebb_v1_report_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2305,7 +2375,7 @@ func (x *ZoneUse) String() string {
 func (*ZoneUse) ProtoMessage() {}
 
 func (x *ZoneUse) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[26]
+	mi := &file_ebb_v1_report_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2318,7 +2388,7 @@ func (x *ZoneUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ZoneUse.ProtoReflect.Descriptor instead.
 func (*ZoneUse) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{26}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ZoneUse) GetZone() string {
@@ -2462,7 +2532,7 @@ const file_ebb_v1_report_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\brequests\x18\x02 \x01(\x04R\brequests\x12\x12\n" +
 	"\x04over\x18\x03 \x03(\x04R\x04over\x12\x18\n" +
-	"\auntimed\x18\x04 \x01(\x04R\auntimed\"\x86\x02\n" +
+	"\auntimed\x18\x04 \x01(\x04R\auntimed\"\xac\x02\n" +
 	"\aGateUse\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\x01R\x05total\x12\x1a\n" +
 	"\bbaseline\x18\x02 \x01(\x01R\bbaseline\x12\x16\n" +
@@ -2473,21 +2543,27 @@ const file_ebb_v1_report_proto_rawDesc = "" +
 	"\ftrip_seconds\x184 \x01(\x01R\vtripSeconds\x12\x16\n" +
 	"\x06stolen\x18\x05 \x01(\x01R\x06stolen\x12\x1a\n" +
 	"\bsqueezed\x18\x06 \x01(\x01R\bsqueezed\x12\x18\n" +
-	"\asurplus\x18\x14 \x01(\x01R\asurplus\"\xcf\x01\n" +
+	"\asurplus\x18\x14 \x01(\x01R\asurplus\x12$\n" +
+	"\x04held\x18\x15 \x03(\v2\x10.ebb.v1.HeldTimeR\x04held\"<\n" +
+	"\bHeldTime\x12\x16\n" +
+	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x18\n" +
+	"\aseconds\x18\x02 \x01(\x01R\aseconds\"\xcf\x01\n" +
 	"\n" +
 	"GateReport\x12!\n" +
 	"\x03use\x18\x01 \x01(\v2\x0f.ebb.v1.GateUseR\x03use\x12$\n" +
 	"\x05quiet\x18\x02 \x01(\v2\x0e.ebb.v1.SketchR\x05quiet\x12&\n" +
 	"\x06active\x18\x03 \x01(\v2\x0e.ebb.v1.SketchR\x06active\x12)\n" +
 	"\x06stages\x18\x04 \x03(\v2\x11.ebb.v1.StageWorkR\x06stages\x12%\n" +
-	"\x05draws\x18\x05 \x03(\v2\x0f.ebb.v1.CapDrawR\x05draws\"\xb6\x01\n" +
+	"\x05draws\x18\x05 \x03(\v2\x0f.ebb.v1.CapDrawR\x05draws\"\xd5\x01\n" +
 	"\tStageWork\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\tR\x04plan\x12\x14\n" +
 	"\x05stage\x18\x02 \x01(\tR\x05stage\x12\x14\n" +
 	"\x05units\x18\x03 \x01(\x01R\x05units\x12\x18\n" +
 	"\aseconds\x18\x04 \x01(\x01R\aseconds\x12!\n" +
 	"\flost_seconds\x18\x05 \x01(\x01R\vlostSeconds\x12&\n" +
-	"\x05costs\x18\a \x03(\v2\x10.ebb.v1.CostBandR\x05costsJ\x04\b\x06\x10\a\"\xbd\x01\n" +
+	"\x05costs\x18\a \x03(\v2\x10.ebb.v1.CostBandR\x05costs\x12\x1d\n" +
+	"\n" +
+	"most_parts\x18\b \x01(\rR\tmostPartsJ\x04\b\x06\x10\a\"\xbd\x01\n" +
 	"\bCostBand\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x02R\x05count\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x02R\x04size\x12\x18\n" +
@@ -2564,7 +2640,7 @@ func file_ebb_v1_report_proto_rawDescGZIP() []byte {
 	return file_ebb_v1_report_proto_rawDescData
 }
 
-var file_ebb_v1_report_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_ebb_v1_report_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_ebb_v1_report_proto_goTypes = []any{
 	(*Sketch)(nil),         // 0: ebb.v1.Sketch
 	(*ClientReport)(nil),   // 1: ebb.v1.ClientReport
@@ -2581,20 +2657,21 @@ var file_ebb_v1_report_proto_goTypes = []any{
 	(*AttemptCount)(nil),   // 12: ebb.v1.AttemptCount
 	(*ShardCount)(nil),     // 13: ebb.v1.ShardCount
 	(*GateUse)(nil),        // 14: ebb.v1.GateUse
-	(*GateReport)(nil),     // 15: ebb.v1.GateReport
-	(*StageWork)(nil),      // 16: ebb.v1.StageWork
-	(*CostBand)(nil),       // 17: ebb.v1.CostBand
-	(*CapDraw)(nil),        // 18: ebb.v1.CapDraw
-	(*Report)(nil),         // 19: ebb.v1.Report
-	(*StoreReport)(nil),    // 20: ebb.v1.StoreReport
-	(*StoreTrips)(nil),     // 21: ebb.v1.StoreTrips
-	(*PoolReport)(nil),     // 22: ebb.v1.PoolReport
-	(*ShardUse)(nil),       // 23: ebb.v1.ShardUse
-	(*ZoneReport)(nil),     // 24: ebb.v1.ZoneReport
-	(*CellRequests)(nil),   // 25: ebb.v1.CellRequests
-	(*ZoneUse)(nil),        // 26: ebb.v1.ZoneUse
-	(*CutStatus)(nil),      // 27: ebb.v1.CutStatus
-	(*OfferedFeature)(nil), // 28: ebb.v1.OfferedFeature
+	(*HeldTime)(nil),       // 15: ebb.v1.HeldTime
+	(*GateReport)(nil),     // 16: ebb.v1.GateReport
+	(*StageWork)(nil),      // 17: ebb.v1.StageWork
+	(*CostBand)(nil),       // 18: ebb.v1.CostBand
+	(*CapDraw)(nil),        // 19: ebb.v1.CapDraw
+	(*Report)(nil),         // 20: ebb.v1.Report
+	(*StoreReport)(nil),    // 21: ebb.v1.StoreReport
+	(*StoreTrips)(nil),     // 22: ebb.v1.StoreTrips
+	(*PoolReport)(nil),     // 23: ebb.v1.PoolReport
+	(*ShardUse)(nil),       // 24: ebb.v1.ShardUse
+	(*ZoneReport)(nil),     // 25: ebb.v1.ZoneReport
+	(*CellRequests)(nil),   // 26: ebb.v1.CellRequests
+	(*ZoneUse)(nil),        // 27: ebb.v1.ZoneUse
+	(*CutStatus)(nil),      // 28: ebb.v1.CutStatus
+	(*OfferedFeature)(nil), // 29: ebb.v1.OfferedFeature
 }
 var file_ebb_v1_report_proto_depIdxs = []int32{
 	7,  // 0: ebb.v1.ClientReport.endpoints:type_name -> ebb.v1.EndpointReport
@@ -2602,11 +2679,11 @@ var file_ebb_v1_report_proto_depIdxs = []int32{
 	11, // 2: ebb.v1.ClientReport.endings:type_name -> ebb.v1.EndingCount
 	12, // 3: ebb.v1.ClientReport.attempts:type_name -> ebb.v1.AttemptCount
 	13, // 4: ebb.v1.ClientReport.shards:type_name -> ebb.v1.ShardCount
-	24, // 5: ebb.v1.ClientReport.zones:type_name -> ebb.v1.ZoneReport
+	25, // 5: ebb.v1.ClientReport.zones:type_name -> ebb.v1.ZoneReport
 	5,  // 6: ebb.v1.ClientReport.troubles:type_name -> ebb.v1.Trouble
-	27, // 7: ebb.v1.ClientReport.cuts:type_name -> ebb.v1.CutStatus
-	22, // 8: ebb.v1.ClientReport.pools:type_name -> ebb.v1.PoolReport
-	20, // 9: ebb.v1.ClientReport.stores:type_name -> ebb.v1.StoreReport
+	28, // 7: ebb.v1.ClientReport.cuts:type_name -> ebb.v1.CutStatus
+	23, // 8: ebb.v1.ClientReport.pools:type_name -> ebb.v1.PoolReport
+	21, // 9: ebb.v1.ClientReport.stores:type_name -> ebb.v1.StoreReport
 	2,  // 10: ebb.v1.ClientReport.slices:type_name -> ebb.v1.SliceReport
 	3,  // 11: ebb.v1.SliceReport.endpoints:type_name -> ebb.v1.SliceEndpoint
 	4,  // 12: ebb.v1.SliceReport.plans:type_name -> ebb.v1.SlicePlan
@@ -2619,31 +2696,32 @@ var file_ebb_v1_report_proto_depIdxs = []int32{
 	0,  // 19: ebb.v1.EndpointReport.troubled:type_name -> ebb.v1.Sketch
 	0,  // 20: ebb.v1.EndpointReport.per_size:type_name -> ebb.v1.Sketch
 	10, // 21: ebb.v1.Offer.plans:type_name -> ebb.v1.OfferedPlan
-	28, // 22: ebb.v1.Offer.features:type_name -> ebb.v1.OfferedFeature
-	14, // 23: ebb.v1.GateReport.use:type_name -> ebb.v1.GateUse
-	0,  // 24: ebb.v1.GateReport.quiet:type_name -> ebb.v1.Sketch
-	0,  // 25: ebb.v1.GateReport.active:type_name -> ebb.v1.Sketch
-	16, // 26: ebb.v1.GateReport.stages:type_name -> ebb.v1.StageWork
-	18, // 27: ebb.v1.GateReport.draws:type_name -> ebb.v1.CapDraw
-	17, // 28: ebb.v1.StageWork.costs:type_name -> ebb.v1.CostBand
-	1,  // 29: ebb.v1.Report.clients:type_name -> ebb.v1.ClientReport
-	22, // 30: ebb.v1.Report.pools:type_name -> ebb.v1.PoolReport
-	20, // 31: ebb.v1.Report.stores:type_name -> ebb.v1.StoreReport
-	18, // 32: ebb.v1.Report.draws:type_name -> ebb.v1.CapDraw
-	0,  // 33: ebb.v1.StoreReport.reads:type_name -> ebb.v1.Sketch
-	21, // 34: ebb.v1.StoreReport.trips:type_name -> ebb.v1.StoreTrips
-	15, // 35: ebb.v1.PoolReport.gates:type_name -> ebb.v1.GateReport
-	23, // 36: ebb.v1.PoolReport.shards:type_name -> ebb.v1.ShardUse
-	26, // 37: ebb.v1.PoolReport.zones:type_name -> ebb.v1.ZoneUse
-	14, // 38: ebb.v1.ShardUse.use:type_name -> ebb.v1.GateUse
-	25, // 39: ebb.v1.ZoneReport.cells:type_name -> ebb.v1.CellRequests
-	11, // 40: ebb.v1.ZoneReport.enhanced:type_name -> ebb.v1.EndingCount
-	14, // 41: ebb.v1.ZoneUse.use:type_name -> ebb.v1.GateUse
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	29, // 22: ebb.v1.Offer.features:type_name -> ebb.v1.OfferedFeature
+	15, // 23: ebb.v1.GateUse.held:type_name -> ebb.v1.HeldTime
+	14, // 24: ebb.v1.GateReport.use:type_name -> ebb.v1.GateUse
+	0,  // 25: ebb.v1.GateReport.quiet:type_name -> ebb.v1.Sketch
+	0,  // 26: ebb.v1.GateReport.active:type_name -> ebb.v1.Sketch
+	17, // 27: ebb.v1.GateReport.stages:type_name -> ebb.v1.StageWork
+	19, // 28: ebb.v1.GateReport.draws:type_name -> ebb.v1.CapDraw
+	18, // 29: ebb.v1.StageWork.costs:type_name -> ebb.v1.CostBand
+	1,  // 30: ebb.v1.Report.clients:type_name -> ebb.v1.ClientReport
+	23, // 31: ebb.v1.Report.pools:type_name -> ebb.v1.PoolReport
+	21, // 32: ebb.v1.Report.stores:type_name -> ebb.v1.StoreReport
+	19, // 33: ebb.v1.Report.draws:type_name -> ebb.v1.CapDraw
+	0,  // 34: ebb.v1.StoreReport.reads:type_name -> ebb.v1.Sketch
+	22, // 35: ebb.v1.StoreReport.trips:type_name -> ebb.v1.StoreTrips
+	16, // 36: ebb.v1.PoolReport.gates:type_name -> ebb.v1.GateReport
+	24, // 37: ebb.v1.PoolReport.shards:type_name -> ebb.v1.ShardUse
+	27, // 38: ebb.v1.PoolReport.zones:type_name -> ebb.v1.ZoneUse
+	14, // 39: ebb.v1.ShardUse.use:type_name -> ebb.v1.GateUse
+	26, // 40: ebb.v1.ZoneReport.cells:type_name -> ebb.v1.CellRequests
+	11, // 41: ebb.v1.ZoneReport.enhanced:type_name -> ebb.v1.EndingCount
+	14, // 42: ebb.v1.ZoneUse.use:type_name -> ebb.v1.GateUse
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_report_proto_init() }
@@ -2653,14 +2731,14 @@ func file_ebb_v1_report_proto_init() {
 	}
 	file_ebb_v1_features_proto_init()
 	file_ebb_v1_terms_proto_init()
-	file_ebb_v1_report_proto_msgTypes[26].OneofWrappers = []any{}
+	file_ebb_v1_report_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ebb_v1_report_proto_rawDesc), len(file_ebb_v1_report_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -935,8 +935,10 @@ type PlanStatus struct {
 	Troubles []*TroubleStatus `protobuf:"bytes,13,rep,name=troubles,proto3" json:"troubles,omitempty"`
 	// The enhanced replies of the time that cost covers. Absent if some of that time's were not counted.
 	EnhancedReplies *uint64 `protobuf:"varint,14,opt,name=enhanced_replies,json=enhancedReplies,proto3,oneof" json:"enhanced_replies,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The segments that it is kept from, because it was measured to make outcomes worse.
+	WithdrawnFrom []string `protobuf:"bytes,15,rep,name=withdrawn_from,json=withdrawnFrom,proto3" json:"withdrawn_from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PlanStatus) Reset() {
@@ -1065,6 +1067,13 @@ func (x *PlanStatus) GetEnhancedReplies() uint64 {
 		return *x.EnhancedReplies
 	}
 	return 0
+}
+
+func (x *PlanStatus) GetWithdrawnFrom() []string {
+	if x != nil {
+		return x.WithdrawnFrom
+	}
+	return nil
 }
 
 // TroubleStatus is one cause for which a plan has lately failed, or not been sent.
@@ -1311,7 +1320,9 @@ type Explanation struct {
 	// Largest share first.
 	Constraints []*Constraint `protobuf:"bytes,3,rep,name=constraints,proto3" json:"constraints,omitempty"`
 	// Present if clients are in several zones.
-	Zones         []*ZoneExplanation `protobuf:"bytes,50,rep,name=zones,proto3" json:"zones,omitempty"`
+	Zones []*ZoneExplanation `protobuf:"bytes,50,rep,name=zones,proto3" json:"zones,omitempty"`
+	// Present if the plan runs on gates, and some requests lose it for want of room or time.
+	Shortfall     *Shortfall `protobuf:"bytes,4,opt,name=shortfall,proto3" json:"shortfall,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1374,6 +1385,181 @@ func (x *Explanation) GetZones() []*ZoneExplanation {
 	return nil
 }
 
+func (x *Explanation) GetShortfall() *Shortfall {
+	if x != nil {
+		return x.Shortfall
+	}
+	return nil
+}
+
+// Shortfall sets a plan's cost against its time and its room. It rests on a replay of sampled requests.
+type Shortfall struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The learned CPU time of all stages for the median request, and for one in ten. cutoff_ms is the median time that they have.
+	CostMs     float64 `protobuf:"fixed64,1,opt,name=cost_ms,json=costMs,proto3" json:"cost_ms,omitempty"`
+	HighCostMs float64 `protobuf:"fixed64,2,opt,name=high_cost_ms,json=highCostMs,proto3" json:"high_cost_ms,omitempty"`
+	CutoffMs   float64 `protobuf:"fixed64,3,opt,name=cutoff_ms,json=cutoffMs,proto3" json:"cutoff_ms,omitempty"`
+	// The most parts that the plan has lately been split into.
+	Parts uint32 `protobuf:"varint,4,opt,name=parts,proto3" json:"parts,omitempty"`
+	// The pool that is shortest of room, its spare cores, and the share of those that all plans use.
+	Pool       string  `protobuf:"bytes,5,opt,name=pool,proto3" json:"pool,omitempty"`
+	SpareCores float64 `protobuf:"fixed64,6,opt,name=spare_cores,json=spareCores,proto3" json:"spare_cores,omitempty"`
+	Use        float64 `protobuf:"fixed64,7,opt,name=use,proto3" json:"use,omitempty"`
+	// Largest gain first.
+	WhatIfs       []*WhatIf `protobuf:"bytes,8,rep,name=what_ifs,json=whatIfs,proto3" json:"what_ifs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Shortfall) Reset() {
+	*x = Shortfall{}
+	mi := &file_ebb_v1_status_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Shortfall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Shortfall) ProtoMessage() {}
+
+func (x *Shortfall) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_status_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Shortfall.ProtoReflect.Descriptor instead.
+func (*Shortfall) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Shortfall) GetCostMs() float64 {
+	if x != nil {
+		return x.CostMs
+	}
+	return 0
+}
+
+func (x *Shortfall) GetHighCostMs() float64 {
+	if x != nil {
+		return x.HighCostMs
+	}
+	return 0
+}
+
+func (x *Shortfall) GetCutoffMs() float64 {
+	if x != nil {
+		return x.CutoffMs
+	}
+	return 0
+}
+
+func (x *Shortfall) GetParts() uint32 {
+	if x != nil {
+		return x.Parts
+	}
+	return 0
+}
+
+func (x *Shortfall) GetPool() string {
+	if x != nil {
+		return x.Pool
+	}
+	return ""
+}
+
+func (x *Shortfall) GetSpareCores() float64 {
+	if x != nil {
+		return x.SpareCores
+	}
+	return 0
+}
+
+func (x *Shortfall) GetUse() float64 {
+	if x != nil {
+		return x.Use
+	}
+	return 0
+}
+
+func (x *Shortfall) GetWhatIfs() []*WhatIf {
+	if x != nil {
+		return x.WhatIfs
+	}
+	return nil
+}
+
+type WhatIf struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One of: replicas, cutoff, split.
+	Kind string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	// The change, in words.
+	Change string `protobuf:"bytes,2,opt,name=change,proto3" json:"change,omitempty"`
+	// The further share of all requests that would get the plan.
+	Gain          float64 `protobuf:"fixed64,3,opt,name=gain,proto3" json:"gain,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WhatIf) Reset() {
+	*x = WhatIf{}
+	mi := &file_ebb_v1_status_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WhatIf) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WhatIf) ProtoMessage() {}
+
+func (x *WhatIf) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_status_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WhatIf.ProtoReflect.Descriptor instead.
+func (*WhatIf) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *WhatIf) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *WhatIf) GetChange() string {
+	if x != nil {
+		return x.Change
+	}
+	return ""
+}
+
+func (x *WhatIf) GetGain() float64 {
+	if x != nil {
+		return x.Gain
+	}
+	return 0
+}
+
 type ZoneExplanation struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Zone         string                 `protobuf:"bytes,1,opt,name=zone,proto3" json:"zone,omitempty"`
@@ -1389,7 +1575,7 @@ type ZoneExplanation struct {
 
 func (x *ZoneExplanation) Reset() {
 	*x = ZoneExplanation{}
-	mi := &file_ebb_v1_status_proto_msgTypes[14]
+	mi := &file_ebb_v1_status_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1401,7 +1587,7 @@ func (x *ZoneExplanation) String() string {
 func (*ZoneExplanation) ProtoMessage() {}
 
 func (x *ZoneExplanation) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[14]
+	mi := &file_ebb_v1_status_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1414,7 +1600,7 @@ func (x *ZoneExplanation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ZoneExplanation.ProtoReflect.Descriptor instead.
 func (*ZoneExplanation) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{14}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ZoneExplanation) GetZone() string {
@@ -1455,21 +1641,23 @@ func (x *ZoneExplanation) GetConstraint() *Constraint {
 type Constraint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One of: stop, mode, users, caller, holdout, segment, cutoff, value, pool,
-	// shard, cap, limit, plan, gates, traffic, ramping, guard, stolen, starved, failure, dispatcher.
+	// shard, cap, limit, plan, gates, traffic, ramping, guard, stolen, starved, failure, dispatcher, twin.
 	Kind string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
 	// The pool, pool/shard, cap, segment, endpoint or plan that binds, or a failure's cause.
 	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// The share of requests that it keeps from the plan.
 	Share float64 `protobuf:"fixed64,3,opt,name=share,proto3" json:"share,omitempty"`
 	// One sentence for the operator.
-	Detail        string `protobuf:"bytes,4,opt,name=detail,proto3" json:"detail,omitempty"`
+	Detail string `protobuf:"bytes,4,opt,name=detail,proto3" json:"detail,omitempty"`
+	// What to do about it. Empty if detail says so.
+	Remedy        string `protobuf:"bytes,5,opt,name=remedy,proto3" json:"remedy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Constraint) Reset() {
 	*x = Constraint{}
-	mi := &file_ebb_v1_status_proto_msgTypes[15]
+	mi := &file_ebb_v1_status_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1481,7 +1669,7 @@ func (x *Constraint) String() string {
 func (*Constraint) ProtoMessage() {}
 
 func (x *Constraint) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[15]
+	mi := &file_ebb_v1_status_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1494,7 +1682,7 @@ func (x *Constraint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Constraint.ProtoReflect.Descriptor instead.
 func (*Constraint) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{15}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Constraint) GetKind() string {
@@ -1521,6 +1709,13 @@ func (x *Constraint) GetShare() float64 {
 func (x *Constraint) GetDetail() string {
 	if x != nil {
 		return x.Detail
+	}
+	return ""
+}
+
+func (x *Constraint) GetRemedy() string {
+	if x != nil {
+		return x.Remedy
 	}
 	return ""
 }
@@ -1564,7 +1759,7 @@ type PolicyState struct {
 
 func (x *PolicyState) Reset() {
 	*x = PolicyState{}
-	mi := &file_ebb_v1_status_proto_msgTypes[16]
+	mi := &file_ebb_v1_status_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1576,7 +1771,7 @@ func (x *PolicyState) String() string {
 func (*PolicyState) ProtoMessage() {}
 
 func (x *PolicyState) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[16]
+	mi := &file_ebb_v1_status_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1589,7 +1784,7 @@ func (x *PolicyState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PolicyState.ProtoReflect.Descriptor instead.
 func (*PolicyState) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{16}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PolicyState) GetFormat() uint32 {
@@ -1742,7 +1937,7 @@ type Belongings struct {
 
 func (x *Belongings) Reset() {
 	*x = Belongings{}
-	mi := &file_ebb_v1_status_proto_msgTypes[17]
+	mi := &file_ebb_v1_status_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1754,7 +1949,7 @@ func (x *Belongings) String() string {
 func (*Belongings) ProtoMessage() {}
 
 func (x *Belongings) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[17]
+	mi := &file_ebb_v1_status_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1767,7 +1962,7 @@ func (x *Belongings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Belongings.ProtoReflect.Descriptor instead.
 func (*Belongings) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{17}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Belongings) GetPlans() []*SavedPlan {
@@ -1815,7 +2010,7 @@ type SavedService struct {
 
 func (x *SavedService) Reset() {
 	*x = SavedService{}
-	mi := &file_ebb_v1_status_proto_msgTypes[18]
+	mi := &file_ebb_v1_status_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1827,7 +2022,7 @@ func (x *SavedService) String() string {
 func (*SavedService) ProtoMessage() {}
 
 func (x *SavedService) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[18]
+	mi := &file_ebb_v1_status_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1840,7 +2035,7 @@ func (x *SavedService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedService.ProtoReflect.Descriptor instead.
 func (*SavedService) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{18}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SavedService) GetName() string {
@@ -1868,7 +2063,7 @@ type GrantVersion struct {
 
 func (x *GrantVersion) Reset() {
 	*x = GrantVersion{}
-	mi := &file_ebb_v1_status_proto_msgTypes[19]
+	mi := &file_ebb_v1_status_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1880,7 +2075,7 @@ func (x *GrantVersion) String() string {
 func (*GrantVersion) ProtoMessage() {}
 
 func (x *GrantVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[19]
+	mi := &file_ebb_v1_status_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1893,7 +2088,7 @@ func (x *GrantVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantVersion.ProtoReflect.Descriptor instead.
 func (*GrantVersion) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{19}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GrantVersion) GetEpoch() uint64 {
@@ -1923,7 +2118,7 @@ type SavedPool struct {
 
 func (x *SavedPool) Reset() {
 	*x = SavedPool{}
-	mi := &file_ebb_v1_status_proto_msgTypes[20]
+	mi := &file_ebb_v1_status_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1935,7 +2130,7 @@ func (x *SavedPool) String() string {
 func (*SavedPool) ProtoMessage() {}
 
 func (x *SavedPool) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[20]
+	mi := &file_ebb_v1_status_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1948,7 +2143,7 @@ func (x *SavedPool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedPool.ProtoReflect.Descriptor instead.
 func (*SavedPool) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{20}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SavedPool) GetName() string {
@@ -1983,7 +2178,7 @@ type SavedScope struct {
 
 func (x *SavedScope) Reset() {
 	*x = SavedScope{}
-	mi := &file_ebb_v1_status_proto_msgTypes[21]
+	mi := &file_ebb_v1_status_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1995,7 +2190,7 @@ func (x *SavedScope) String() string {
 func (*SavedScope) ProtoMessage() {}
 
 func (x *SavedScope) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[21]
+	mi := &file_ebb_v1_status_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2008,7 +2203,7 @@ func (x *SavedScope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedScope.ProtoReflect.Descriptor instead.
 func (*SavedScope) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{21}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SavedScope) GetCuts() []*SavedCut {
@@ -2038,7 +2233,7 @@ type SavedCell struct {
 
 func (x *SavedCell) Reset() {
 	*x = SavedCell{}
-	mi := &file_ebb_v1_status_proto_msgTypes[22]
+	mi := &file_ebb_v1_status_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2050,7 +2245,7 @@ func (x *SavedCell) String() string {
 func (*SavedCell) ProtoMessage() {}
 
 func (x *SavedCell) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[22]
+	mi := &file_ebb_v1_status_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2063,7 +2258,7 @@ func (x *SavedCell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedCell.ProtoReflect.Descriptor instead.
 func (*SavedCell) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{22}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SavedCell) GetName() string {
@@ -2110,7 +2305,7 @@ type SavedSignal struct {
 
 func (x *SavedSignal) Reset() {
 	*x = SavedSignal{}
-	mi := &file_ebb_v1_status_proto_msgTypes[23]
+	mi := &file_ebb_v1_status_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2122,7 +2317,7 @@ func (x *SavedSignal) String() string {
 func (*SavedSignal) ProtoMessage() {}
 
 func (x *SavedSignal) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[23]
+	mi := &file_ebb_v1_status_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2135,7 +2330,7 @@ func (x *SavedSignal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedSignal.ProtoReflect.Descriptor instead.
 func (*SavedSignal) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{23}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SavedSignal) GetEndpoint() string {
@@ -2195,7 +2390,7 @@ type SavedTail struct {
 
 func (x *SavedTail) Reset() {
 	*x = SavedTail{}
-	mi := &file_ebb_v1_status_proto_msgTypes[24]
+	mi := &file_ebb_v1_status_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2207,7 +2402,7 @@ func (x *SavedTail) String() string {
 func (*SavedTail) ProtoMessage() {}
 
 func (x *SavedTail) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[24]
+	mi := &file_ebb_v1_status_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2220,7 +2415,7 @@ func (x *SavedTail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedTail.ProtoReflect.Descriptor instead.
 func (*SavedTail) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{24}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SavedTail) GetEndpoint() string {
@@ -2288,7 +2483,7 @@ type SavedPlan struct {
 
 func (x *SavedPlan) Reset() {
 	*x = SavedPlan{}
-	mi := &file_ebb_v1_status_proto_msgTypes[25]
+	mi := &file_ebb_v1_status_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2300,7 +2495,7 @@ func (x *SavedPlan) String() string {
 func (*SavedPlan) ProtoMessage() {}
 
 func (x *SavedPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[25]
+	mi := &file_ebb_v1_status_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2313,7 +2508,7 @@ func (x *SavedPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedPlan.ProtoReflect.Descriptor instead.
 func (*SavedPlan) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{25}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SavedPlan) GetName() string {
@@ -2405,7 +2600,7 @@ type SavedPoolCost struct {
 
 func (x *SavedPoolCost) Reset() {
 	*x = SavedPoolCost{}
-	mi := &file_ebb_v1_status_proto_msgTypes[26]
+	mi := &file_ebb_v1_status_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2417,7 +2612,7 @@ func (x *SavedPoolCost) String() string {
 func (*SavedPoolCost) ProtoMessage() {}
 
 func (x *SavedPoolCost) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[26]
+	mi := &file_ebb_v1_status_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2430,7 +2625,7 @@ func (x *SavedPoolCost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedPoolCost.ProtoReflect.Descriptor instead.
 func (*SavedPoolCost) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{26}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SavedPoolCost) GetPool() string {
@@ -2472,7 +2667,7 @@ type PlanCost struct {
 
 func (x *PlanCost) Reset() {
 	*x = PlanCost{}
-	mi := &file_ebb_v1_status_proto_msgTypes[27]
+	mi := &file_ebb_v1_status_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2484,7 +2679,7 @@ func (x *PlanCost) String() string {
 func (*PlanCost) ProtoMessage() {}
 
 func (x *PlanCost) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[27]
+	mi := &file_ebb_v1_status_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2497,7 +2692,7 @@ func (x *PlanCost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanCost.ProtoReflect.Descriptor instead.
 func (*PlanCost) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{27}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *PlanCost) GetName() string {
@@ -2573,7 +2768,7 @@ type SavedWithdrawal struct {
 
 func (x *SavedWithdrawal) Reset() {
 	*x = SavedWithdrawal{}
-	mi := &file_ebb_v1_status_proto_msgTypes[28]
+	mi := &file_ebb_v1_status_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2585,7 +2780,7 @@ func (x *SavedWithdrawal) String() string {
 func (*SavedWithdrawal) ProtoMessage() {}
 
 func (x *SavedWithdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[28]
+	mi := &file_ebb_v1_status_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2598,7 +2793,7 @@ func (x *SavedWithdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedWithdrawal.ProtoReflect.Descriptor instead.
 func (*SavedWithdrawal) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{28}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SavedWithdrawal) GetSegment() string {
@@ -2656,7 +2851,7 @@ type BrokenGuardrail struct {
 
 func (x *BrokenGuardrail) Reset() {
 	*x = BrokenGuardrail{}
-	mi := &file_ebb_v1_status_proto_msgTypes[29]
+	mi := &file_ebb_v1_status_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2668,7 +2863,7 @@ func (x *BrokenGuardrail) String() string {
 func (*BrokenGuardrail) ProtoMessage() {}
 
 func (x *BrokenGuardrail) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[29]
+	mi := &file_ebb_v1_status_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2681,7 +2876,7 @@ func (x *BrokenGuardrail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BrokenGuardrail.ProtoReflect.Descriptor instead.
 func (*BrokenGuardrail) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{29}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *BrokenGuardrail) GetOutcome() string {
@@ -2805,7 +3000,7 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\x0evalue_per_hour\x18\x02 \x01(\x01R\fvaluePerHour\"4\n" +
 	"\n" +
 	"AdviceList\x12&\n" +
-	"\x06advice\x18\x01 \x03(\v2\x0e.ebb.v1.AdviceR\x06advice\"\xfb\x03\n" +
+	"\x06advice\x18\x01 \x03(\v2\x0e.ebb.v1.AdviceR\x06advice\"\xa2\x04\n" +
 	"\n" +
 	"PlanStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -2822,7 +3017,8 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\x06stages\x18\v \x03(\v2\x13.ebb.v1.StageStatusR\x06stages\x121\n" +
 	"\bsegments\x18\f \x03(\v2\x15.ebb.v1.SegmentStatusR\bsegments\x121\n" +
 	"\btroubles\x18\r \x03(\v2\x15.ebb.v1.TroubleStatusR\btroubles\x12.\n" +
-	"\x10enhanced_replies\x18\x0e \x01(\x04H\x00R\x0fenhancedReplies\x88\x01\x01B\x13\n" +
+	"\x10enhanced_replies\x18\x0e \x01(\x04H\x00R\x0fenhancedReplies\x88\x01\x01\x12%\n" +
+	"\x0ewithdrawn_from\x18\x0f \x03(\tR\rwithdrawnFromB\x13\n" +
 	"\x11_enhanced_replies\"p\n" +
 	"\rTroubleStatus\x12\x14\n" +
 	"\x05cause\x18\x01 \x01(\tR\x05cause\x12\x12\n" +
@@ -2844,12 +3040,28 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\x01R\x06target\x12\x1a\n" +
 	"\bcoverage\x18\x03 \x01(\x01R\bcoverage\x12(\n" +
-	"\x05value\x18\x04 \x01(\v2\x12.ebb.v1.ValueTermsR\x05value\"\xa2\x01\n" +
+	"\x05value\x18\x04 \x01(\v2\x12.ebb.v1.ValueTermsR\x05value\"\xd3\x01\n" +
 	"\vExplanation\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\tR\x04plan\x12\x1a\n" +
 	"\bcoverage\x18\x02 \x01(\x01R\bcoverage\x124\n" +
 	"\vconstraints\x18\x03 \x03(\v2\x12.ebb.v1.ConstraintR\vconstraints\x12-\n" +
-	"\x05zones\x182 \x03(\v2\x17.ebb.v1.ZoneExplanationR\x05zones\"\xb3\x01\n" +
+	"\x05zones\x182 \x03(\v2\x17.ebb.v1.ZoneExplanationR\x05zones\x12/\n" +
+	"\tshortfall\x18\x04 \x01(\v2\x11.ebb.v1.ShortfallR\tshortfall\"\xeb\x01\n" +
+	"\tShortfall\x12\x17\n" +
+	"\acost_ms\x18\x01 \x01(\x01R\x06costMs\x12 \n" +
+	"\fhigh_cost_ms\x18\x02 \x01(\x01R\n" +
+	"highCostMs\x12\x1b\n" +
+	"\tcutoff_ms\x18\x03 \x01(\x01R\bcutoffMs\x12\x14\n" +
+	"\x05parts\x18\x04 \x01(\rR\x05parts\x12\x12\n" +
+	"\x04pool\x18\x05 \x01(\tR\x04pool\x12\x1f\n" +
+	"\vspare_cores\x18\x06 \x01(\x01R\n" +
+	"spareCores\x12\x10\n" +
+	"\x03use\x18\a \x01(\x01R\x03use\x12)\n" +
+	"\bwhat_ifs\x18\b \x03(\v2\x0e.ebb.v1.WhatIfR\awhatIfs\"H\n" +
+	"\x06WhatIf\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x16\n" +
+	"\x06change\x18\x02 \x01(\tR\x06change\x12\x12\n" +
+	"\x04gain\x18\x03 \x01(\x01R\x04gain\"\xb3\x01\n" +
 	"\x0fZoneExplanation\x12\x12\n" +
 	"\x04zone\x18\x01 \x01(\tR\x04zone\x12$\n" +
 	"\x0erequests_per_s\x18\x02 \x01(\x01R\frequestsPerS\x12\x16\n" +
@@ -2857,13 +3069,14 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\bcoverage\x18\x04 \x01(\x01R\bcoverage\x122\n" +
 	"\n" +
 	"constraint\x18\x05 \x01(\v2\x12.ebb.v1.ConstraintR\n" +
-	"constraint\"b\n" +
+	"constraint\"z\n" +
 	"\n" +
 	"Constraint\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
 	"\x05share\x18\x03 \x01(\x01R\x05share\x12\x16\n" +
-	"\x06detail\x18\x04 \x01(\tR\x06detail\"\xe5\x05\n" +
+	"\x06detail\x18\x04 \x01(\tR\x06detail\x12\x16\n" +
+	"\x06remedy\x18\x05 \x01(\tR\x06remedy\"\xe5\x05\n" +
 	"\vPolicyState\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12#\n" +
 	"\x05terms\x18\x02 \x01(\v2\r.ebb.v1.TermsR\x05terms\x12#\n" +
@@ -2988,7 +3201,7 @@ func file_ebb_v1_status_proto_rawDescGZIP() []byte {
 	return file_ebb_v1_status_proto_rawDescData
 }
 
-var file_ebb_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_ebb_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_ebb_v1_status_proto_goTypes = []any{
 	(*PolicyStatus)(nil),    // 0: ebb.v1.PolicyStatus
 	(*EndpointStatus)(nil),  // 1: ebb.v1.EndpointStatus
@@ -3004,32 +3217,34 @@ var file_ebb_v1_status_proto_goTypes = []any{
 	(*StageStatus)(nil),     // 11: ebb.v1.StageStatus
 	(*SegmentStatus)(nil),   // 12: ebb.v1.SegmentStatus
 	(*Explanation)(nil),     // 13: ebb.v1.Explanation
-	(*ZoneExplanation)(nil), // 14: ebb.v1.ZoneExplanation
-	(*Constraint)(nil),      // 15: ebb.v1.Constraint
-	(*PolicyState)(nil),     // 16: ebb.v1.PolicyState
-	(*Belongings)(nil),      // 17: ebb.v1.Belongings
-	(*SavedService)(nil),    // 18: ebb.v1.SavedService
-	(*GrantVersion)(nil),    // 19: ebb.v1.GrantVersion
-	(*SavedPool)(nil),       // 20: ebb.v1.SavedPool
-	(*SavedScope)(nil),      // 21: ebb.v1.SavedScope
-	(*SavedCell)(nil),       // 22: ebb.v1.SavedCell
-	(*SavedSignal)(nil),     // 23: ebb.v1.SavedSignal
-	(*SavedTail)(nil),       // 24: ebb.v1.SavedTail
-	(*SavedPlan)(nil),       // 25: ebb.v1.SavedPlan
-	(*SavedPoolCost)(nil),   // 26: ebb.v1.SavedPoolCost
-	(*PlanCost)(nil),        // 27: ebb.v1.PlanCost
-	(*SavedWithdrawal)(nil), // 28: ebb.v1.SavedWithdrawal
-	(*BrokenGuardrail)(nil), // 29: ebb.v1.BrokenGuardrail
-	nil,                     // 30: ebb.v1.PolicyStatus.ReasonsEntry
-	(*CutStatus)(nil),       // 31: ebb.v1.CutStatus
-	(*PromiseStatus)(nil),   // 32: ebb.v1.PromiseStatus
-	(PlanMode)(0),           // 33: ebb.v1.PlanMode
-	(*ValueTerms)(nil),      // 34: ebb.v1.ValueTerms
-	(*Terms)(nil),           // 35: ebb.v1.Terms
-	(*FeatureTerms)(nil),    // 36: ebb.v1.FeatureTerms
-	(*SavedCut)(nil),        // 37: ebb.v1.SavedCut
-	(*CellCutoff)(nil),      // 38: ebb.v1.CellCutoff
-	(*TrialCut)(nil),        // 39: ebb.v1.TrialCut
+	(*Shortfall)(nil),       // 14: ebb.v1.Shortfall
+	(*WhatIf)(nil),          // 15: ebb.v1.WhatIf
+	(*ZoneExplanation)(nil), // 16: ebb.v1.ZoneExplanation
+	(*Constraint)(nil),      // 17: ebb.v1.Constraint
+	(*PolicyState)(nil),     // 18: ebb.v1.PolicyState
+	(*Belongings)(nil),      // 19: ebb.v1.Belongings
+	(*SavedService)(nil),    // 20: ebb.v1.SavedService
+	(*GrantVersion)(nil),    // 21: ebb.v1.GrantVersion
+	(*SavedPool)(nil),       // 22: ebb.v1.SavedPool
+	(*SavedScope)(nil),      // 23: ebb.v1.SavedScope
+	(*SavedCell)(nil),       // 24: ebb.v1.SavedCell
+	(*SavedSignal)(nil),     // 25: ebb.v1.SavedSignal
+	(*SavedTail)(nil),       // 26: ebb.v1.SavedTail
+	(*SavedPlan)(nil),       // 27: ebb.v1.SavedPlan
+	(*SavedPoolCost)(nil),   // 28: ebb.v1.SavedPoolCost
+	(*PlanCost)(nil),        // 29: ebb.v1.PlanCost
+	(*SavedWithdrawal)(nil), // 30: ebb.v1.SavedWithdrawal
+	(*BrokenGuardrail)(nil), // 31: ebb.v1.BrokenGuardrail
+	nil,                     // 32: ebb.v1.PolicyStatus.ReasonsEntry
+	(*CutStatus)(nil),       // 33: ebb.v1.CutStatus
+	(*PromiseStatus)(nil),   // 34: ebb.v1.PromiseStatus
+	(PlanMode)(0),           // 35: ebb.v1.PlanMode
+	(*ValueTerms)(nil),      // 36: ebb.v1.ValueTerms
+	(*Terms)(nil),           // 37: ebb.v1.Terms
+	(*FeatureTerms)(nil),    // 38: ebb.v1.FeatureTerms
+	(*SavedCut)(nil),        // 39: ebb.v1.SavedCut
+	(*CellCutoff)(nil),      // 40: ebb.v1.CellCutoff
+	(*TrialCut)(nil),        // 41: ebb.v1.TrialCut
 }
 var file_ebb_v1_status_proto_depIdxs = []int32{
 	1,  // 0: ebb.v1.PolicyStatus.endpoints:type_name -> ebb.v1.EndpointStatus
@@ -3038,51 +3253,53 @@ var file_ebb_v1_status_proto_depIdxs = []int32{
 	6,  // 3: ebb.v1.PolicyStatus.advice:type_name -> ebb.v1.Advice
 	4,  // 4: ebb.v1.PolicyStatus.caps:type_name -> ebb.v1.CapStatus
 	9,  // 5: ebb.v1.PolicyStatus.plans:type_name -> ebb.v1.PlanStatus
-	30, // 6: ebb.v1.PolicyStatus.reasons:type_name -> ebb.v1.PolicyStatus.ReasonsEntry
-	31, // 7: ebb.v1.PolicyStatus.cuts:type_name -> ebb.v1.CutStatus
+	32, // 6: ebb.v1.PolicyStatus.reasons:type_name -> ebb.v1.PolicyStatus.ReasonsEntry
+	33, // 7: ebb.v1.PolicyStatus.cuts:type_name -> ebb.v1.CutStatus
 	3,  // 8: ebb.v1.PolicyStatus.stores:type_name -> ebb.v1.StoreStatus
-	32, // 9: ebb.v1.EndpointStatus.promise:type_name -> ebb.v1.PromiseStatus
+	34, // 9: ebb.v1.EndpointStatus.promise:type_name -> ebb.v1.PromiseStatus
 	7,  // 10: ebb.v1.Advice.curve:type_name -> ebb.v1.ValuePoint
 	6,  // 11: ebb.v1.AdviceList.advice:type_name -> ebb.v1.Advice
-	33, // 12: ebb.v1.PlanStatus.mode:type_name -> ebb.v1.PlanMode
+	35, // 12: ebb.v1.PlanStatus.mode:type_name -> ebb.v1.PlanMode
 	11, // 13: ebb.v1.PlanStatus.stages:type_name -> ebb.v1.StageStatus
 	12, // 14: ebb.v1.PlanStatus.segments:type_name -> ebb.v1.SegmentStatus
 	10, // 15: ebb.v1.PlanStatus.troubles:type_name -> ebb.v1.TroubleStatus
-	34, // 16: ebb.v1.SegmentStatus.value:type_name -> ebb.v1.ValueTerms
-	15, // 17: ebb.v1.Explanation.constraints:type_name -> ebb.v1.Constraint
-	14, // 18: ebb.v1.Explanation.zones:type_name -> ebb.v1.ZoneExplanation
-	15, // 19: ebb.v1.ZoneExplanation.constraint:type_name -> ebb.v1.Constraint
-	35, // 20: ebb.v1.PolicyState.terms:type_name -> ebb.v1.Terms
-	20, // 21: ebb.v1.PolicyState.pools:type_name -> ebb.v1.SavedPool
-	24, // 22: ebb.v1.PolicyState.tails:type_name -> ebb.v1.SavedTail
-	25, // 23: ebb.v1.PolicyState.plans:type_name -> ebb.v1.SavedPlan
-	28, // 24: ebb.v1.PolicyState.withdrawals:type_name -> ebb.v1.SavedWithdrawal
-	21, // 25: ebb.v1.PolicyState.governor:type_name -> ebb.v1.SavedScope
-	19, // 26: ebb.v1.PolicyState.horizon:type_name -> ebb.v1.GrantVersion
-	18, // 27: ebb.v1.PolicyState.services:type_name -> ebb.v1.SavedService
-	25, // 28: ebb.v1.Belongings.plans:type_name -> ebb.v1.SavedPlan
-	28, // 29: ebb.v1.Belongings.withdrawals:type_name -> ebb.v1.SavedWithdrawal
-	21, // 30: ebb.v1.Belongings.governor:type_name -> ebb.v1.SavedScope
-	20, // 31: ebb.v1.Belongings.pools:type_name -> ebb.v1.SavedPool
-	36, // 32: ebb.v1.Belongings.features:type_name -> ebb.v1.FeatureTerms
-	16, // 33: ebb.v1.SavedService.state:type_name -> ebb.v1.PolicyState
-	37, // 34: ebb.v1.SavedScope.cuts:type_name -> ebb.v1.SavedCut
-	23, // 35: ebb.v1.SavedScope.signals:type_name -> ebb.v1.SavedSignal
-	21, // 36: ebb.v1.SavedCell.scope:type_name -> ebb.v1.SavedScope
-	38, // 37: ebb.v1.SavedCell.cutoffs:type_name -> ebb.v1.CellCutoff
-	39, // 38: ebb.v1.SavedCell.levels:type_name -> ebb.v1.TrialCut
-	27, // 39: ebb.v1.SavedPlan.imported:type_name -> ebb.v1.PlanCost
-	39, // 40: ebb.v1.SavedPlan.level:type_name -> ebb.v1.TrialCut
-	31, // 41: ebb.v1.SavedPlan.cell_cuts:type_name -> ebb.v1.CutStatus
-	37, // 42: ebb.v1.SavedPlan.cuts:type_name -> ebb.v1.SavedCut
-	26, // 43: ebb.v1.SavedPlan.pool_costs:type_name -> ebb.v1.SavedPoolCost
-	26, // 44: ebb.v1.PlanCost.pool_costs:type_name -> ebb.v1.SavedPoolCost
-	29, // 45: ebb.v1.SavedWithdrawal.guardrails:type_name -> ebb.v1.BrokenGuardrail
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	36, // 16: ebb.v1.SegmentStatus.value:type_name -> ebb.v1.ValueTerms
+	17, // 17: ebb.v1.Explanation.constraints:type_name -> ebb.v1.Constraint
+	16, // 18: ebb.v1.Explanation.zones:type_name -> ebb.v1.ZoneExplanation
+	14, // 19: ebb.v1.Explanation.shortfall:type_name -> ebb.v1.Shortfall
+	15, // 20: ebb.v1.Shortfall.what_ifs:type_name -> ebb.v1.WhatIf
+	17, // 21: ebb.v1.ZoneExplanation.constraint:type_name -> ebb.v1.Constraint
+	37, // 22: ebb.v1.PolicyState.terms:type_name -> ebb.v1.Terms
+	22, // 23: ebb.v1.PolicyState.pools:type_name -> ebb.v1.SavedPool
+	26, // 24: ebb.v1.PolicyState.tails:type_name -> ebb.v1.SavedTail
+	27, // 25: ebb.v1.PolicyState.plans:type_name -> ebb.v1.SavedPlan
+	30, // 26: ebb.v1.PolicyState.withdrawals:type_name -> ebb.v1.SavedWithdrawal
+	23, // 27: ebb.v1.PolicyState.governor:type_name -> ebb.v1.SavedScope
+	21, // 28: ebb.v1.PolicyState.horizon:type_name -> ebb.v1.GrantVersion
+	20, // 29: ebb.v1.PolicyState.services:type_name -> ebb.v1.SavedService
+	27, // 30: ebb.v1.Belongings.plans:type_name -> ebb.v1.SavedPlan
+	30, // 31: ebb.v1.Belongings.withdrawals:type_name -> ebb.v1.SavedWithdrawal
+	23, // 32: ebb.v1.Belongings.governor:type_name -> ebb.v1.SavedScope
+	22, // 33: ebb.v1.Belongings.pools:type_name -> ebb.v1.SavedPool
+	38, // 34: ebb.v1.Belongings.features:type_name -> ebb.v1.FeatureTerms
+	18, // 35: ebb.v1.SavedService.state:type_name -> ebb.v1.PolicyState
+	39, // 36: ebb.v1.SavedScope.cuts:type_name -> ebb.v1.SavedCut
+	25, // 37: ebb.v1.SavedScope.signals:type_name -> ebb.v1.SavedSignal
+	23, // 38: ebb.v1.SavedCell.scope:type_name -> ebb.v1.SavedScope
+	40, // 39: ebb.v1.SavedCell.cutoffs:type_name -> ebb.v1.CellCutoff
+	41, // 40: ebb.v1.SavedCell.levels:type_name -> ebb.v1.TrialCut
+	29, // 41: ebb.v1.SavedPlan.imported:type_name -> ebb.v1.PlanCost
+	41, // 42: ebb.v1.SavedPlan.level:type_name -> ebb.v1.TrialCut
+	33, // 43: ebb.v1.SavedPlan.cell_cuts:type_name -> ebb.v1.CutStatus
+	39, // 44: ebb.v1.SavedPlan.cuts:type_name -> ebb.v1.SavedCut
+	28, // 45: ebb.v1.SavedPlan.pool_costs:type_name -> ebb.v1.SavedPoolCost
+	28, // 46: ebb.v1.PlanCost.pool_costs:type_name -> ebb.v1.SavedPoolCost
+	31, // 47: ebb.v1.SavedWithdrawal.guardrails:type_name -> ebb.v1.BrokenGuardrail
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_status_proto_init() }
@@ -3095,15 +3312,15 @@ func file_ebb_v1_status_proto_init() {
 	file_ebb_v1_terms_proto_init()
 	file_ebb_v1_trial_proto_init()
 	file_ebb_v1_status_proto_msgTypes[9].OneofWrappers = []any{}
-	file_ebb_v1_status_proto_msgTypes[25].OneofWrappers = []any{}
 	file_ebb_v1_status_proto_msgTypes[27].OneofWrappers = []any{}
+	file_ebb_v1_status_proto_msgTypes[29].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ebb_v1_status_proto_rawDesc), len(file_ebb_v1_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   31,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
