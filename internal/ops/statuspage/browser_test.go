@@ -69,7 +69,7 @@ func TestPageFollowsTheClusterInABrowser(t *testing.T) {
 
 	act(t, browser, chromedp.Navigate(server.URL))
 	text := awaitNote("good", "41% of 1500 requests/s")
-	for _, want := range []string{"serving", "重い", markup, "kept", "1.41 (1.38 to 1.44)", "Coverage by plan"} {
+	for _, want := range []string{"serving", "重い", markup, "The latency promise is kept.", "1.41 (1.38 to 1.44)", "Coverage by plan"} {
 		if !strings.Contains(text, want) {
 			t.Errorf("the page lacks %q:\n%s", want, text)
 		}

@@ -2,6 +2,8 @@ package statusview
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -12,11 +14,32 @@ func Standing(s pb.PromiseStanding) string {
 	return strings.ToLower(strings.TrimPrefix(s.String(), "PROMISE_STANDING_"))
 }
 
+func inWords(s pb.PromiseStanding) string { return strings.ReplaceAll(Standing(s), "_", " ") }
+
+// standings is a sentence to add to the headline, or nothing.
+func standings(p *pb.PolicyStatus) string {
+	counts := map[pb.PromiseStanding]int{}
+	for _, e := range p.GetEndpoints() {
+		counts[e.GetPromise().GetStanding()]++
+	}
+	var each []string
+	for _, s := range slices.Sorted(maps.Keys(counts)) {
+		if len(counts) == 1 {
+			return " The latency promise is " + inWords(s) + "."
+		}
+		each = append(each, fmt.Sprintf("%s on %d", inWords(s), counts[s]))
+	}
+	if each == nil {
+		return ""
+	}
+	return " Of the endpoints, the latency promise is " + strings.Join(each, ", ") + "."
+}
+
 func promises(p *pb.PolicyStatus) Table {
 	t := Table{Title: "Latency promise: replies against no extra work", Columns: []string{"endpoint", "promise", "p99 ratio", "median ratio", "over"}}
 	for _, e := range p.GetEndpoints() {
 		found := e.GetPromise()
-		t.add(e.GetName(), strings.ReplaceAll(Standing(found.GetStanding()), "_", " "), interval(found.GetP99()), interval(found.GetMedian()), span(found.GetSpanS()))
+		t.add(e.GetName(), inWords(found.GetStanding()), interval(found.GetP99()), interval(found.GetMedian()), span(found.GetSpanS()))
 	}
 	return t
 }

@@ -68,8 +68,8 @@ func headline(s *pb.ClusterStatus) Note {
 	case p.GetRequestsPerS() == 0:
 		return Note{Idle, "Idle: no client reports any request."}
 	default:
-		return Note{Good, fmt.Sprintf("Running: %s of %.0f requests/s are enhanced, and %s of extra CPU is wasted.",
-			Percent(p.GetCoverage()), p.GetRequestsPerS(), Percent(p.GetWastedShare()))}
+		return Note{Good, fmt.Sprintf("Running: %s of %.0f requests/s are enhanced, and %s of extra CPU is wasted.%s",
+			Percent(p.GetCoverage()), p.GetRequestsPerS(), Percent(p.GetWastedShare()), standings(p))}
 	}
 }
 

@@ -63,3 +63,12 @@ func TestNamesAndErrorsCannotSteerATerminal(t *testing.T) {
 		t.Errorf("the text is %q", text)
 	}
 }
+
+func TestTheHeadlineSumsUpThePromise(t *testing.T) {
+	kept := &pb.EndpointStatus{Promise: &pb.PromiseStatus{Standing: pb.PromiseStanding_PROMISE_STANDING_KEPT}}
+	for want, endpoints := range map[string][]*pb.EndpointStatus{"wasted.": nil, "promise is kept.": {kept, kept}, "is not yet known on 1, kept on 2.": {kept, {}, kept}} {
+		if got := headline(&pb.ClusterStatus{Policy: &pb.PolicyStatus{Plans: []*pb.PlanStatus{{}}, RequestsPerS: 1, Endpoints: endpoints}}); !strings.HasSuffix(got.Text, want) {
+			t.Errorf("the headline is %q, and should end in %q", got.Text, want)
+		}
+	}
+}
