@@ -6,7 +6,7 @@ import "cmp"
 var (
 	remediesByText = map[string]string{
 		tooSlowText:  "More replicas would not help. Split the plan's work with ebb.Split, make it cheaper, or allow a longer cutoff.",
-		fullText:     "Add replicas, or make the plan cheaper. `ebb replicas` says how many are worth their cost.",
+		fullText:     "Add replicas or hosts to that pool, or make the plan cheaper. `ebb replicas` says how many replicas are worth their cost.",
 		lateText:     "Look for slow or hung hosts, and for time that the plan spends outside its stages.",
 		noCutoffText: "Wait for a few hundred requests, or give them later deadlines.",
 		noTimeText:   "Set a cutoff with allow_slower_p99, to wait longer.",

@@ -52,9 +52,12 @@ func (b *Brain) shortfall(i int, recent *recentEndings, shares map[cause]float64
 	shares[cause{"cutoff", p.Name, tooSlowText}] += part * short * ratio(found.Slow, found.Slow+found.Full)
 	shares[cause{"pool", on.Name, fullText}] += part * short * ratio(found.Full, found.Slow+found.Full)
 
-	hosts := map[bool]string{true: "replicas", false: "spare cores"}[on.Opportunistic]
+	more := "twice the " + map[bool]string{true: "replicas", false: "spare cores"}[on.Opportunistic] + " of " + on.Name
+	if room.Others > room.Cores/10 {
+		more += ", if other plans took no more"
+	}
 	whatIfs := []*pb.WhatIf{
-		{Kind: "replicas", Gain: wanted * found.MoreCores, Change: fmt.Sprintf("twice the %s of %s", hosts, on.Name)},
+		{Kind: "replicas", Gain: wanted * found.MoreCores, Change: more},
 		{Kind: "split", Gain: wanted * found.Split, Change: fmt.Sprintf("a split into up to %g parts", found.Parts)},
 		{Kind: "cutoff", Gain: wanted * found.LongerCutoff, Change: fmt.Sprintf("a cutoff of %.1f ms, which may need allow_slower_p99", millis(found.Longer))},
 	}
