@@ -58,22 +58,26 @@ func Explain(wants []Want, room Room, served float64) Shortfall {
 	// Where stages on other pools take much of the time, a part must be that much smaller.
 	now.splitMs *= quantile(wants, 0.5, func(w Want) float64 { return w.CostMs / wholeMs(w) })
 	q := newQueue(1, 0)
-	for step := mostDelay / 2; step > 0.01; step /= 2 {
-		if now.delay += step; now.served(q, wants) < served {
-			now.delay -= step
-		}
-	}
 	with := func(change func(*setting)) float64 {
 		changed := now
 		change(&changed)
 		return changed.served(q, wants)
 	}
-	present := now.served(q, wants)
 	var wantedCores float64
 	for _, w := range wants {
 		wantedCores += w.Rate * w.CostMs / 1e3
 	}
-	ample := max(with(func(c *setting) { c.Slots, c.Cores, c.Others = mostSlots, mostSlots*wantedCores, 0 }), present)
+	anySize := func(c *setting) { c.Slots, c.Cores, c.Others = mostSlots, mostSlots*wantedCores, 0 }
+
+	// What is measured to be lost beyond the replay is put down to delays, as far as the pool is not what limits it.
+	full := max(with(anySize)-now.served(q, wants), 0)
+	for step := mostDelay / 2 * (1 - full/max(1-served, 1e-9)); step > 0.01; step /= 2 {
+		if now.delay += step; now.served(q, wants) < served {
+			now.delay -= step
+		}
+	}
+	present := now.served(q, wants)
+	ample := max(with(anySize), present)
 	s.Slow, s.Full = 1-ample, ample-present
 
 	longer := max(roomToSpare*s.HighCostMs/room.Parts/allowedMs, roomToSpare)

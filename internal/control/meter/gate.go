@@ -65,7 +65,9 @@ func (t *gateTally) addExtra(plan, stage string, p Part) {
 	if p.Finished {
 		work, p.Whole = stageTally{units: p.Units, seconds: p.CPU.Seconds()}, p.CPU
 	}
-	work.parts = uint32(math.Round(min(1/p.Share, maxEntries)))
+	if p.Share < 1 {
+		work.parts = uint32(math.Round(min(1/p.Share, maxEntries)))
+	}
 	if into := t.addStage(ownName(plan), ownName(stage), work); p.Finished || p.Whole > 0 {
 		into.costs.Add(p.Units/p.Share, p.Share, p.Whole)
 	}

@@ -1568,7 +1568,7 @@ type StageWork struct {
 	LostSeconds float64 `protobuf:"fixed64,5,opt,name=lost_seconds,json=lostSeconds,proto3" json:"lost_seconds,omitempty"`
 	// What whole requests cost, by their size. Parts that were cut short count as in cost.Whole.
 	Costs []*CostBand `protobuf:"bytes,7,rep,name=costs,proto3" json:"costs,omitempty"`
-	// The most parts that any request was split into.
+	// The most parts that any request was split into, or 0 if none was.
 	MostParts     uint32 `protobuf:"varint,8,opt,name=most_parts,json=mostParts,proto3" json:"most_parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
