@@ -40,7 +40,7 @@ type Room struct {
 type Shortfall struct {
 	// Slow would miss their cutoff in a pool of any size, and Full only in this one.
 	Slow, Full float64
-	// These are the gains from twice the cores, from the cutoff Longer, and from a split into Parts.
+	// These are the gains from twice the cores, from the cutoff Longer, and from a split into Parts, which may be a loss.
 	MoreCores, LongerCutoff, Split float64
 	Parts                          float64
 	// Allowed and the costs are those of the median request, and HighCostMs that of the dearest tenth.
@@ -82,7 +82,7 @@ func Explain(wants []Want, room Room, served float64) Shortfall {
 
 	longer := max(roomToSpare*s.HighCostMs/room.Parts/allowedMs, roomToSpare)
 	s.Allowed, s.Longer = time.Duration(allowedMs*1e6), time.Duration(longer*allowedMs*1e6)
-	gain := func(change func(*setting)) float64 { return min(max(with(change)-present, 0), 1-served) }
+	gain := func(change func(*setting)) float64 { return min(max(with(change)-present, -served), 1-served) }
 	s.MoreCores = gain(func(c *setting) { c.Slots, c.Cores = 2*c.Slots, 2*c.Cores })
 	s.LongerCutoff = gain(func(c *setting) { c.longer = longer })
 	s.Split = gain(func(c *setting) { c.Parts = s.Parts })

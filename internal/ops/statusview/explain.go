@@ -2,6 +2,7 @@ package statusview
 
 import (
 	"fmt"
+	"math"
 	"strings"
 
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -32,7 +33,7 @@ func Verdict(why *pb.Explanation) []string {
 func WhatIfs(why *pb.Explanation) Table {
 	t := Table{Columns: []string{"with", "would enhance about"}}
 	for _, w := range why.GetShortfall().GetWhatIfs() {
-		t.add(w.GetChange(), fmt.Sprintf("%.0f%% (%+.0f)", 100*(why.GetCoverage()+w.GetGain()), 100*w.GetGain()))
+		t.add(w.GetChange(), fmt.Sprintf("%.0f%% (%+d)", 100*(why.GetCoverage()+w.GetGain()), int(math.Round(100*w.GetGain()))))
 	}
 	return t
 }
