@@ -3,6 +3,7 @@ package e2e_test
 import (
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
@@ -107,7 +108,7 @@ func TestThePromiseIsNotYetKnownAndThenKept(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		p := startPromised(t, "", 100, 20*time.Millisecond, 0)
 		p.await(notYetKnown, "[home not yet known - -")
-		if found := p.await(pb.PromiseStanding_PROMISE_STANDING_KEPT, "[home kept 1.0"); found.Median.Low < 1.8 || found.Median.High > 2.4 {
+		if found := p.await(pb.PromiseStanding_PROMISE_STANDING_KEPT, "[home kept 1.0"); math.Abs(found.Median.Estimate-2) > 0.1 {
 			t.Errorf("most replies are held for twice baseline's time, and the median's ratio is %v", found.Median)
 		}
 	})

@@ -32,7 +32,7 @@ type Want struct {
 type Room struct {
 	// Slots is how many one request can reach. Cores is the whole pool's spare ones, and Others those that other plans use.
 	Slots, Cores, Others float64
-	// Parts is the most that the plan splits its work into, and FixedMs what each of them costs however small.
+	// Parts is the most that the plan splits its work into, and FixedMs the part of its cost that is the same at any size.
 	Parts, FixedMs float64
 }
 
@@ -54,7 +54,7 @@ func Explain(wants []Want, room Room, served float64) Shortfall {
 	wholeMs := func(w Want) float64 { return w.CostMs + w.ElsewhereMs }
 	allowedMs := quantile(wants, 0.5, func(w Want) float64 { return 1e3 * w.Allowed.Seconds() })
 	s := Shortfall{CostMs: quantile(wants, 0.5, wholeMs), HighCostMs: quantile(wants, 0.9, wholeMs), Parts: max(2*room.Parts, usualParts)}
-	now := setting{Room: room, splitMs: partShare * allowedMs, longer: 1}
+	now := setting{Room: room, splitMs: partShare * allowedMs, longer: 1, learnedParts: room.Parts}
 	// Where stages on other pools take much of the time, a part must be that much smaller.
 	now.splitMs *= quantile(wants, 0.5, func(w Want) float64 { return w.CostMs / wholeMs(w) })
 	q := newQueue(1, 0)
@@ -94,6 +94,8 @@ type setting struct {
 	Room
 	// longer multiplies cutoffs, and delay is the share of their cost that attempts lose on average.
 	splitMs, longer, delay float64
+	// learnedParts is the split that costs were learned under. Each further part pays its own fixed cost.
+	learnedParts float64
 }
 
 func (s setting) parts(costMs float64) float64 { return min(1+math.Round(costMs/s.splitMs), s.Parts) }
@@ -103,8 +105,9 @@ func (s setting) served(q *queue, wants []Want) float64 {
 	attempts := make([]market.Attempt, len(wants))
 	for i, w := range wants {
 		parts, allowed := s.parts(w.CostMs), s.longer*w.Allowed.Seconds()
+		had := min(parts, s.learnedParts)
 		attempts[i] = market.Attempt{
-			Rate: w.Rate, Value: w.Value, CostMs: w.CostMs + (parts-1)*s.FixedMs, UsualMs: w.CostMs, ElsewhereMs: w.ElsewhereMs / parts,
+			Rate: w.Rate, Value: w.Value, CostMs: w.CostMs + (parts-had)*s.FixedMs/had, UsualMs: w.CostMs, ElsewhereMs: w.ElsewhereMs / parts,
 			AllowedMs: 1e3 * min(allowed, cmp.Or(w.Deadline.Seconds(), allowed)), BaselineMs: s.delay * (w.CostMs + w.ElsewhereMs) / parts,
 		}
 	}
