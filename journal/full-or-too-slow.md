@@ -1,0 +1,37 @@
+# Full, or too slow?
+
+`ebb explain` now replays sampled requests through a model of the pool's queue, to tell a full pool from a plan that is too slow, and to say what each remedy would gain. A model wrote the code, the tests and this entry. All figures are from virtual time.
+
+## The problem
+
+A tester, which was a model, tried Ebb on a real service. Explain's largest row was "its hosts had more valuable work, or it could not have finished". Those have opposite remedies, and the runbook's was to add replicas, which were 96% idle.
+
+## The options
+
+| Option | Result |
+|---|---|
+| The dispatcher gives its reason for each refusal | Not built. It needs a new ending in four clients, and does not say what would help. Nor does it cover requests that prices keep out, which are most in a full pool. |
+| Compare each request's cost with its cutoff, and call the rest "full" | Rejected on paper. It calls every plan that splits too slow, and ignores that one slot refuses work while it is mostly idle. |
+| Replay the requests that want the plan through `advice`'s queue: as the pool is, and with any number of slots | **Chosen.** Those that fail in both are too slow. The same replay gives the gains. It took 8 to 14 ms in `steady`, on a crowded machine. |
+
+Gates now report the most parts that a request was split into, and a twin's reason for holding back.
+What the replay does not account for keeps its old row, so a hung host or a resting gate is called neither.
+
+## Does the advice come true?
+
+`TestExplainTellsFullFromTooSlowAndWhatWouldHelp` runs real servers, asks, makes the change, and counts again. These are points of coverage, said and then gained, with `EBB_TEST_SEED` at 7, 8 and 9, which nothing was tuned on.
+
+| Service, with a cutoff of 20 ms | Coverage | Twice the replicas | A longer cutoff | A split |
+|---|---|---|---|---|
+| 25 ms, on 8 idle replicas | 21% | 0, 0, 0; 1, 1, 2 | 57, 58, 60; 64, 57, 57 | 64, 61, 61; 63, 63, 60 |
+| 9 ms, on one full replica | 38% | 27, 27, 26; 30, 32, 30 | 2, 2, 1; 3, 2, 0 | -7, -7, -6; -8, -6, -8 |
+| 31 ms in 4 parts, on 4 full replicas | 47% | 28, 26, 26; 25, 28, 26 | 5, 4, 5; 4, 5, 5 | -5, -4, -5; -3, -4, -3 |
+
+Not measured: real processes, plans that compete for a pool, plans of several stages, and batching servers.
+
+## What failed
+
+- **A free delay.** The replay fits one delay, for trips and for costs that vary, so that it gives the measured coverage. In a full pool that took up the queue model's own error, and called 17% of requests too slow where 2% were. The delay is now bounded by the share of the loss that the pool does not explain.
+- **Gains that could not be negative.** A split on one full replica lost 7 to 9 points where explain said 0.
+- **Charging every part its fixed cost.** A plan that already splits has that in its learned cost, so a finer split was said to lose 12 points and lost 3.
+- **An infinite pool.** The gaps between arrivals overflowed the precision of the cutoffs, so all was "full".
