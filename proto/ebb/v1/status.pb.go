@@ -323,6 +323,8 @@ type ResourceStatus struct {
 	// Value per CPU-millisecond.
 	Price  float64 `protobuf:"fixed64,10,opt,name=price,proto3" json:"price,omitempty"`
 	Closed bool    `protobuf:"varint,11,opt,name=closed,proto3" json:"closed,omitempty"`
+	// The share was cut for harm to baseline lately.
+	Harmed bool `protobuf:"varint,14,opt,name=harmed,proto3" json:"harmed,omitempty"`
 	// No gate has reported lately, so baseline_use and extra_use mean nothing.
 	UseUnknown bool `protobuf:"varint,15,opt,name=use_unknown,json=useUnknown,proto3" json:"use_unknown,omitempty"`
 	// The pool is the front ends' own CPU, and has no gates.
@@ -434,6 +436,13 @@ func (x *ResourceStatus) GetPrice() float64 {
 func (x *ResourceStatus) GetClosed() bool {
 	if x != nil {
 		return x.Closed
+	}
+	return false
+}
+
+func (x *ResourceStatus) GetHarmed() bool {
+	if x != nil {
+		return x.Harmed
 	}
 	return false
 }
@@ -2108,6 +2117,9 @@ func (x *GrantVersion) GetSerial() uint64 {
 type SavedPool struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Share float64                `protobuf:"fixed64,2,opt,name=share,proto3" json:"share,omitempty"`
+	// The share is under a cut for harm to baseline.
+	Cut bool `protobuf:"varint,3,opt,name=cut,proto3" json:"cut,omitempty"`
 	// The part of its gates' time that was not core time, when they last did extra work. Learned costs are in the former.
 	Surplus float64 `protobuf:"fixed64,4,opt,name=surplus,proto3" json:"surplus,omitempty"`
 	// For a store, how long reads took when its windows were last full.
@@ -2151,6 +2163,20 @@ func (x *SavedPool) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *SavedPool) GetShare() float64 {
+	if x != nil {
+		return x.Share
+	}
+	return 0
+}
+
+func (x *SavedPool) GetCut() bool {
+	if x != nil {
+		return x.Cut
+	}
+	return false
 }
 
 func (x *SavedPool) GetSurplus() float64 {
@@ -2943,7 +2969,7 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\tcutoff_ms\x18\x04 \x01(\x01R\bcutoffMs\x12)\n" +
 	"\x11added_wait_p50_ms\x18\x05 \x01(\x01R\x0eaddedWaitP50Ms\x12)\n" +
 	"\x11added_wait_p99_ms\x18\x06 \x01(\x01R\x0eaddedWaitP99Ms\x12/\n" +
-	"\apromise\x18P \x01(\v2\x15.ebb.v1.PromiseStatusR\apromise\"\xee\x02\n" +
+	"\apromise\x18P \x01(\v2\x15.ebb.v1.PromiseStatusR\apromise\"\x8c\x03\n" +
 	"\x0eResourceStatus\x12\x12\n" +
 	"\x04pool\x18\x01 \x01(\tR\x04pool\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\tR\x05shard\x12$\n" +
@@ -2957,10 +2983,11 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\x05share\x18\t \x01(\x01R\x05share\x12\x14\n" +
 	"\x05price\x18\n" +
 	" \x01(\x01R\x05price\x12\x16\n" +
-	"\x06closed\x18\v \x01(\bR\x06closed\x12\x1f\n" +
+	"\x06closed\x18\v \x01(\bR\x06closed\x12\x16\n" +
+	"\x06harmed\x18\x0e \x01(\bR\x06harmed\x12\x1f\n" +
 	"\vuse_unknown\x18\x0f \x01(\bR\n" +
 	"useUnknown\x12\x14\n" +
-	"\x05local\x18\x14 \x01(\bR\x05localJ\x04\b\f\x10\x0f\"\x8c\x02\n" +
+	"\x05local\x18\x14 \x01(\bR\x05localJ\x04\b\f\x10\rJ\x04\b\r\x10\x0e\"\x8c\x02\n" +
 	"\vStoreStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x01R\x05limit\x12\x1b\n" +
@@ -3112,12 +3139,14 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\x05state\x18\x02 \x01(\v2\x13.ebb.v1.PolicyStateR\x05state\"<\n" +
 	"\fGrantVersion\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
-	"\x06serial\x18\x02 \x01(\x04R\x06serial\"g\n" +
+	"\x06serial\x18\x02 \x01(\x04R\x06serial\"\x83\x01\n" +
 	"\tSavedPool\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05share\x18\x02 \x01(\x01R\x05share\x12\x10\n" +
+	"\x03cut\x18\x03 \x01(\bR\x03cut\x12\x18\n" +
 	"\asurplus\x18\x04 \x01(\x01R\asurplus\x12 \n" +
 	"\ffull_read_ns\x18\x05 \x01(\x03R\n" +
-	"fullReadNsJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"g\n" +
+	"fullReadNs\"g\n" +
 	"\n" +
 	"SavedScope\x12$\n" +
 	"\x04cuts\x18\x01 \x03(\v2\x10.ebb.v1.SavedCutR\x04cuts\x12-\n" +
