@@ -45,6 +45,7 @@ const (
 	unlikelyText = "On endpoint %s these are unlikely to finish by the cutoff."
 	noCutoffText = "Endpoint %s has no cutoff yet, or these requests' deadlines leave no time."
 	noTimeText   = "Baseline's p99 is too short to leave any time."
+	poolCutText  = "The budget of pool %s was cut, because extra work slowed baseline there."
 	fullText     = "Pool %s is full of more valuable work."
 	heldBackText = "Pool %s is mostly idle, but its gates hold back: their handlers may not yield, make much garbage or fail, or their hosts may be short of CPU or quota."
 	heldOutText  = "These are held out, to measure the plan's value."
@@ -80,7 +81,6 @@ func (b *Brain) Explain(_ mono.Time, name string) (*pb.Explanation, error) {
 		zones = b.explainZones(name, b.sampleCauses(p), shares)
 		unchosenCauses(name, recent, shares)
 		b.endingCauses(b.plans[p], recent, shares)
-		b.cutCauses(b.plans[p], recent, shares)
 	}
 	e := &pb.Explanation{Plan: name, Coverage: recent.share(name, choose.Enhanced), Zones: zones}
 	balance(shares, 1-e.Coverage)
@@ -146,6 +146,7 @@ func (b *Brain) endingCauses(p *plan, recent *recentEndings, shares map[cause]fl
 	}
 	// Clients that know of no toll are held back by their ceilings instead.
 	shares[cause{"ramping", name, rampingText}] = max(recent.share(name, choose.Ramping)-shares[tollCause(name)], 0)
+	b.cutCauses(p, recent, shares)
 	shares[cause{"gates", name, refused}] = recent.share(name, choose.Refused)
 	shares[cause{"shard", name, shardText}] = recent.share(name, choose.ShardBusy)
 	shares[cause{"cutoff", name, lateText}] = recent.share(name, choose.Late)
@@ -158,7 +159,11 @@ func (b *Brain) endingCauses(p *plan, recent *recentEndings, shares map[cause]fl
 	noHost := recent.share(name, choose.NoCapacity) + recent.share(name, choose.NoDispatcher)
 	for _, t := range troubles {
 		if t.Cause == string(failure.NoDispatcher) {
-			shares[cause{"dispatcher", "", fmt.Sprintf("Clients have no dispatcher that serves their cell: %q.", t.Text)}] = t.Share
+			// A plan that cannot run does not grow, and as many of those that wait for it to would have had none.
+			growing := cause{"ramping", name, growingText}
+			waiting := shares[growing] * min(ratio(t.Share, recent.chose(name)-recent.share(name, choose.Throttled)), 1)
+			shares[growing] -= waiting
+			shares[cause{"dispatcher", "", fmt.Sprintf("Clients have no dispatcher that serves their cell: %q.", t.Text)}] = t.Share + waiting
 			noHost -= t.Share
 		}
 	}
@@ -339,7 +344,7 @@ func (b *Brain) dearest(p int, zone string, item market.Item) cause {
 	case item.DearShard != nil:
 		return cause{"shard", pool.Name + "/" + *item.DearShard, "Shard %s is fuller than the others."}
 	case pool.cut:
-		return cause{"pool", pool.Name, "The budget of pool %s was cut, because extra work slowed baseline there."}
+		return cause{"pool", pool.Name, poolCutText}
 	case pool.holdsBack():
 		return cause{"gates", pool.Name, heldBackText}
 	}

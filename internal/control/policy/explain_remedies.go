@@ -16,6 +16,7 @@ var (
 		restingText:  "Mend or stop the plan that fails. `ebb status` quotes its error.",
 		noHostText:   checkHosts,
 		heldBackText: "Make the handlers call gate.Yield and allocate less, or give their hosts more CPU.",
+		poolCutText:  "If it lasts, make the handlers call gate.Yield more often, or keep more of a proxy's slots free.",
 		outbidText:   "None is needed: the other plan is worth more to these.",
 		heldOutText:  "None is needed: the share falls as the plan's value becomes known.",
 	}
