@@ -50,7 +50,7 @@ A reviewer, a model that wrote none of this, broke the product in about fifteen 
 - **Nothing bounded virtual time.** With leases an hour too long, a test waited out the hour and passed. A bubble now fails after 10 virtual minutes.
 - **The network hid data races**, since every write took one lock for its delay. Each connection now has its own.
 - A zone's stop no longer excuses unheard gates, which only a starved machine made. That test now catches an early confirmation, which it missed in 0.5 too.
-- **Not mended:** a vote that ignores `floor.admits` survived the tests that the reviewer ran, in 0.5 too.
+- A vote that ignores `floor.admits` survived the tests that the reviewer ran, in 0.5 too, since a node that knows what it lacks does not campaign. `TestARolledBackNodeDoesNotElectOneThatWasCutOff` has one that does not know, and catches it.
 
 ## Stages
 
@@ -77,5 +77,11 @@ These are on a 32-core VM, with tools installed.
 | The first two turns, frozen half of the time | 18582627 | Four of 13 stages failed, for the ports and the signals above |
 | `.ci/run` from a fresh clone, with about half of the time stolen | 523e6cd7 | It found [a bug of the twin's](bugs/bug-twins-copy-born-stopped.md). In `commands-race`, the governor rested one test's plans, which had slowed its raced baseline. The other 13 stages on real processes passed, and I stopped it before the last turn. |
 | `commands-race` with four tests at once in place of eight, and nearly 60% stolen | d2bc9e70 | It passed in 265 s. One pass does not show that the cause is gone. |
+
+## On 8 cores
+
+CI's machine now has 8 cores. At 0445f555, 21 stages passed there and [one hung](bugs/bug-failed-flush-spins.md).
+In a second run, builds beside it took the load to 87, and `conformance` and `recommender` failed: a call missed its deadline, a signal that waits for a plan's call was never sent, and some outcomes never arrived. The likely cause of the last is that a client, which is killed 200 ms after a record, had had no CPU to spool it.
+No test changed. The two stages that compute most now take a turn of their own.
 
 **Not shown:** three passes in a row under 15 minutes, a whole run while frozen half of the time, and any run of `bench/realtime`.
