@@ -159,6 +159,15 @@ func (a *attempt) await(giveUp <-chan struct{}) {
 	}
 }
 
+// heldUntil tells the dispatcher when the reply will leave without the plan.
+func (a *attempt) heldUntil(t mono.Time) {
+	a.step(func(mono.Time) {
+		if a.ending == choose.Chosen {
+			a.sendLocked(a.place.Hold(t))
+		}
+	})
+}
+
 // track counts a call or a split as begun (1), or as ended well (-1).
 func (a *attempt) track(by int) {
 	r := a.client.route

@@ -122,6 +122,9 @@ func (r *race[T]) await(baselineDone mono.Time, baselineErr error) (choose.Reaso
 			defer giveBack()
 			rationed = false // A second choice has the same hold.
 		}
+		if maxWait > 0 && hold.Err() == nil {
+			a.heldUntil(baselineDone.Add(maxWait))
+		}
 		var punctual *alarm.Alarm
 		if a.ctx.Err() == nil && a.place.Cutoff.Sub(r.start) < choose.Punctual {
 			punctual = alarm.Set(a.place.Cutoff.Sub(mono.Now()) + alarmAfter)

@@ -43,7 +43,7 @@ type unconfirmed struct {
 // paidLater is paid for such a job.
 func (c *Cell) paidLater(j *job) {
 	if p := j.part; len(p.draws()) > 0 {
-		c.unconfirmed = append(c.unconfirmed, unconfirmed{p.order.Order, int(p.step().Stage), p.Share, p.finishBy})
+		c.unconfirmed = append(c.unconfirmed, unconfirmed{p.order.Order, int(p.step().Stage), p.Share, j.finishBy})
 	}
 }
 

@@ -183,6 +183,9 @@ func (c *Cell) FromClient(now mono.Time, client *Client, m *pb.FromClient) {
 	if m.Order != nil && client.orders[m.Id] == nil {
 		c.take(client, m.Id, m.Order)
 	}
+	if o := client.orders[m.Id]; o != nil && m.HeldUntil != 0 {
+		c.hurry(o, mono.Time(m.HeldUntil))
+	}
 	if o := client.orders[m.Id]; o != nil && m.Part != nil {
 		c.takePart(o, m.Part)
 	}

@@ -18,7 +18,7 @@ func (c *Cell) bind(p *part, h *Host) {
 		return
 	}
 	h.lastJob++
-	j := &job{id: h.lastJob, part: p, host: h, cost: p.costAt(h.site), size: p.size(), sentAt: c.now}
+	j := &job{id: h.lastJob, part: p, host: h, cost: p.costAt(h.site), size: p.size(), sentAt: c.now, finishBy: p.finishBy}
 	p.copies, h.jobs, h.sentAt = append(p.copies, j), append(h.jobs, j), c.now
 	p.sent++
 	if h.batching.size > 0 {

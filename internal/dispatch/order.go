@@ -21,6 +21,8 @@ type order struct {
 	id     uint64
 	trip   time.Duration // to the client and back
 	cutoff mono.Time
+	// hurried is by how much the client has since shortened that.
+	hurried time.Duration
 	stages []stage
 
 	priority float64   // value per millisecond of CPU
@@ -123,7 +125,7 @@ func (c *Cell) take(client *Client, id uint64, m *pb.Order) {
 }
 
 // cutShort is how much sooner than its client asked an order must end. A stop is confirmed once the dispatcher's lease has run out.
-func (o *order) cutShort() time.Duration { return mono.Time(o.Cutoff).Sub(o.cutoff) }
+func (o *order) cutShort() time.Duration { return mono.Time(o.Cutoff).Sub(o.cutoff) - o.hurried }
 
 // wake does what is due for an order.
 func (c *Cell) wake(o *order) {
@@ -164,10 +166,14 @@ func (c *Cell) rest(o *order) {
 
 // begin puts the rest of an order's parts ahead of plans that have not begun.
 func (o *order) begin() {
-	if o.begun {
-		return
+	if !o.begun {
+		o.begun = true
+		o.requeue()
 	}
-	o.begun = true
+}
+
+// requeue follows a change to the order's place in queues.
+func (o *order) requeue() {
 	for _, p := range o.parts {
 		if s := p.queuedAt; s != nil {
 			p.dequeue()

@@ -47,7 +47,8 @@ type job struct {
 	host   *Host
 	cost   estimate
 	size   int
-	sentAt mono.Time
+	// Its gate may start it until finishBy.
+	sentAt, finishBy mono.Time
 	stuck  bool
 	// granted is set while its client may still hand the call back.
 	granted *pb.Job

@@ -208,7 +208,9 @@ func (a *attempt) hold() {
 		return
 	}
 	if wait := r.decision.Wait(r.baselineDone.Sub(r.start())); wait > 0 {
-		a.due.setLate(r.baselineDone.Add(wait), clientTimerLate)
+		if a.due.setLate(r.baselineDone.Add(wait), clientTimerLate); a.ending == choose.Chosen {
+			a.send(a.place.Hold(r.baselineDone.Add(wait)))
+		}
 	}
 	c.after(max(a.place.Doubt.Sub(c.now), 0)+clientTimerLate, func() {
 		if a.place.Doubtful(c.now) {

@@ -265,5 +265,7 @@ func (r *round) attempt(d *Decision, plan int, value float64) {
 	p := &r.terms.plans[plan]
 	d.Plan, d.Reason, d.About, d.Value = &p.Plan, Chosen, p.Name, value
 	d.Class, d.Cutoff, d.Expires = r.bid.Options[plan].Class, r.bid.cutoff, r.expires
-	d.MaxWait = time.Duration(r.bid.endpoint.MaxAddedWaitUs) * time.Microsecond
+	if d.MaxWait = time.Duration(r.bid.endpoint.MaxAddedWaitUs) * time.Microsecond; d.MaxWait > 0 {
+		d.Aim = r.bid.Median()/2 + d.MaxWait
+	}
 }

@@ -114,6 +114,8 @@ type Decision struct {
 	Cutoff time.Duration
 	// MaxWait, if not zero, also limits how long a finished baseline is held. See [Decision.Wait].
 	MaxWait time.Duration
+	// Aim, if not zero, is how long after its start a request with a quick baseline would stop waiting.
+	Aim time.Duration
 	// Assignment is for the reply's token. If its SampleRate is zero there is none.
 	Assignment token.Assignment
 

@@ -28,6 +28,8 @@ type Order struct {
 	Cutoff mono.Time
 	// Past Doubt, a reply is held only for a plan that its dispatcher has vouched for. It may be zero.
 	Doubt mono.Time
+	// Aim, unless zero, is when the plan should be done by, since its reply may not wait until the cutoff.
+	Aim mono.Time
 	// Begun is set for work that an earlier tier has started.
 	Begun bool
 	// Served is set for a forwarded call. It belongs to the work that makes the call.
@@ -61,6 +63,9 @@ func OrderFor(d *choose.Decision, in *choose.Input, start mono.Time) Order {
 		o.Cutoff = min(o.Cutoff, d.Expires)
 	}
 	o.Doubt = o.Cutoff.Add(-scale(d.Cutoff, doubtShare))
+	if d.Aim > 0 {
+		o.Aim = start.Add(d.Aim)
+	}
 	if d.Plan == nil {
 		o.Plan, o.AskOnly = d.Book, true
 	}
@@ -85,6 +90,7 @@ type Attempt struct {
 	open            int       // parts with no answer
 	called          []float64 // the share of each stage
 	permit          permit
+	heldUntil       mono.Time // as in pb.FromClient
 }
 
 // NewAttempt begins an order. The id must be new, and not zero.
@@ -106,6 +112,9 @@ func (a *Attempt) Open(now mono.Time) *pb.FromClient {
 		Plan: a.Plan.Name, Stages: make([]*pb.OrderStage, len(a.Plan.Stages)), Value: a.Value, Size: a.Size, Shards: a.Shards, Zone: a.Zone,
 		Charge: a.Stake.Charge, Second: a.Stake.Second, SecondCostNs: int64(a.Stake.SecondCost),
 		Sent: int64(a.Line.clock.Least(now)), Cutoff: int64(a.Line.clock.Least(a.Cutoff)), Begun: a.Begun, AskOnly: a.AskOnly,
+	}
+	if a.heldUntil != 0 {
+		m.HeldUntil = int64(a.Line.clock.Least(a.heldUntil))
 	}
 	m.Order.VersionSeed, m.Order.Versions = a.Served.Wanted()
 	// An order that begins too late for that word goes without.
@@ -136,6 +145,23 @@ func (a *Attempt) Call(now mono.Time, share float64, steps []*pb.Step) *pb.FromC
 		a.Line.carry(now, len(step.Call))
 	}
 	return m
+}
+
+// Hold notes that baseline has finished, and that its reply waits only until the given time.
+func (a *Attempt) Hold(until mono.Time) *pb.FromClient {
+	if until >= a.Cutoff || a.heldUntil != 0 || a.AskOnly {
+		return nil
+	}
+	if a.heldUntil = until; !a.opened || !a.short() {
+		return nil
+	}
+	return &pb.FromClient{Id: a.ID, HeldUntil: int64(a.Line.clock.Least(until))}
+}
+
+// short reports whether some of the plan's calls have yet to be made or answered.
+func (a *Attempt) short() bool {
+	const whole = 0.999
+	return a.open > 0 || slices.ContainsFunc(a.called, func(share float64) bool { return share < whole })
 }
 
 // Hear takes a frame with the attempt's id, and reports whether the attempt goes on.
@@ -183,9 +209,7 @@ func (a *Attempt) Missed() choose.Reason {
 
 // End withdraws the order, unless the dispatcher has nothing left to do or keep for it.
 func (a *Attempt) End(now mono.Time) *pb.FromClient {
-	const whole = 0.999
-	short := a.open > 0 || slices.ContainsFunc(a.called, func(share float64) bool { return share < whole })
-	if !a.opened || !short || a.Verdict != pb.Verdict_VERDICT_UNSPECIFIED || now >= a.Cutoff {
+	if !a.opened || !a.short() || a.Verdict != pb.Verdict_VERDICT_UNSPECIFIED || now >= a.Cutoff {
 		return nil
 	}
 	return &pb.FromClient{Id: a.ID, Withdraw: true}

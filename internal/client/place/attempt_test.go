@@ -100,3 +100,18 @@ func TestAStageIsSplitForItsOwnCostAlone(t *testing.T) {
 		t.Errorf("the plan and its stages get %v parts", got)
 	}
 }
+
+func TestTheDispatcherHearsOnceOfAHoldThatEndsBeforeTheCutoff(t *testing.T) {
+	late, early, unopened := begin(), begin(), begin()
+	late.Open(start)
+	early.Open(start)
+	if m := late.Hold(late.Cutoff); m != nil {
+		t.Errorf("a hold until the cutoff sent %v", m)
+	}
+	if first, second := early.Hold(start.Add(ms)), early.Hold(start.Add(ms)); first.GetHeldUntil() == 0 || second != nil {
+		t.Errorf("it sent %v and %v", first, second)
+	}
+	if first, open := unopened.Hold(start.Add(ms)), unopened.Open(start); first != nil || open.HeldUntil == 0 {
+		t.Errorf("it sent %v and %v", first, open)
+	}
+}

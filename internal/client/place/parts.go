@@ -54,6 +54,9 @@ func (o *Order) parts(now mono.Time, most int, stages []choose.Stage) int {
 		}
 	}
 	left := min(o.Cutoff.Sub(now), max(scale(usual, dawdle), leastDawdle))
+	if o.Aim != 0 {
+		left = min(left, o.Aim.Sub(now))
+	}
 	want := math.Ceil(float64(longest) / (share * float64(max(left, 1))))
 	return int(max(1, min(want, float64(most), float64(longest/leastPart))))
 }

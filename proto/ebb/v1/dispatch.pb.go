@@ -291,6 +291,8 @@ type FromClient struct {
 	Reads []*StoreReads `protobuf:"bytes,9,rep,name=reads,proto3" json:"reads,omitempty"`
 	// The plan of an order that awaits has returned, or will never start. It draws and reads no more.
 	Returned bool `protobuf:"varint,10,opt,name=returned,proto3" json:"returned,omitempty"`
+	// Baseline has finished, and its reply waits only until then. It shortens the order's cutoff.
+	HeldUntil int64 `protobuf:"varint,11,opt,name=held_until,json=heldUntil,proto3" json:"held_until,omitempty"`
 	// A withheld call that the client cannot take to its gate. It needs no seal.
 	Relayed       *CallGrant `protobuf:"bytes,60,opt,name=relayed,proto3" json:"relayed,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -402,6 +404,13 @@ func (x *FromClient) GetReturned() bool {
 		return x.Returned
 	}
 	return false
+}
+
+func (x *FromClient) GetHeldUntil() int64 {
+	if x != nil {
+		return x.HeldUntil
+	}
+	return 0
 }
 
 func (x *FromClient) GetRelayed() *CallGrant {
@@ -2276,7 +2285,7 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\acluster\x18\x0f \x01(\tR\acluster\x12\x18\n" +
 	"\aservice\x18( \x01(\tR\aservice\x12\x1f\n" +
 	"\vmax_replies\x18< \x01(\rR\n" +
-	"maxReplies\"\x85\x03\n" +
+	"maxReplies\"\xa4\x03\n" +
 	"\n" +
 	"FromClient\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12#\n" +
@@ -2291,7 +2300,9 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\x06report\x18\x0f \x01(\v2\x14.ebb.v1.ClientReportR\x06report\x12(\n" +
 	"\x05reads\x18\t \x03(\v2\x12.ebb.v1.StoreReadsR\x05reads\x12\x1a\n" +
 	"\breturned\x18\n" +
-	" \x01(\bR\breturned\x12+\n" +
+	" \x01(\bR\breturned\x12\x1d\n" +
+	"\n" +
+	"held_until\x18\v \x01(\x03R\theldUntil\x12+\n" +
 	"\arelayed\x18< \x01(\v2\x11.ebb.v1.CallGrantR\arelayed\"\x8c\x01\n" +
 	"\n" +
 	"StoreReads\x12\x14\n" +
