@@ -14,9 +14,9 @@ type StageSplitter interface {
 }
 
 // SplitsByStage reports whether a plan with these stages gathers its candidates before it reads their features.
-// Otherwise each of its parts would call every shard.
+// Otherwise each of its parts would call every shard, or make its own reads of the store.
 func (b Backends) SplitsByStage(stages []Stage) bool {
-	return b.fansOutToGates() && len(stages) > 2 && slices.Equal(stages[:2], []Stage{Upstream, Feature})
+	return (b.fansOutToGates() || b.FeatureHosts == Store) && len(stages) > 2 && slices.Equal(stages[:2], []Stage{Upstream, Feature})
 }
 
 // byStage runs such a plan, and returns the parts of its last stage.

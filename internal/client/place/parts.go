@@ -2,6 +2,7 @@ package place
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
@@ -49,7 +50,7 @@ func (o *Order) parts(now mono.Time, most int, stages []choose.Stage) int {
 		if fixed := o.batchCosts.GetFixedNs()[st.Pool]; fixed > 0 {
 			most = min(most, int(int64(scale(st.Cost, o.Size))/fixed/leastBatched))
 		}
-		if st.Reserved && !o.Plan.Has(choose.Store) { // Each part makes its own reads of a store, which is scarcer.
+		if st.Reserved && !slices.ContainsFunc(stages, isStore) { // Each part makes its own reads of a store, which is scarcer.
 			share = partShare
 		}
 	}
@@ -60,3 +61,5 @@ func (o *Order) parts(now mono.Time, most int, stages []choose.Stage) int {
 	want := math.Ceil(float64(longest) / (share * float64(max(left, 1))))
 	return int(max(1, min(want, float64(most), float64(longest/leastPart))))
 }
+
+func isStore(st choose.Stage) bool { return st.Kind == choose.Store }
