@@ -55,7 +55,8 @@ func (c *Cell) admit(o *order) pb.Verdict {
 		return pb.Verdict_VERDICT_BUSY
 	}
 	o.priority = min(o.Value/max(total.Seconds()*1e3, 1e-3), maxPriority)
-	o.rank = o.cutoff.Add(-scale(o.cutoff.Sub(c.now), lean*c.odds.edge(o)))
+	edge := c.odds.edge(o)
+	o.rank = o.cutoff.Add(-scale(o.cutoff.Sub(c.now), lean*edge))
 	if o.begun {
 		return pb.Verdict_VERDICT_ADMITTED
 	}
@@ -76,7 +77,7 @@ func (c *Cell) admit(o *order) pb.Verdict {
 	if o.bet.chance < leastChance && c.testDue(o) && o.shardsAreFree() {
 		c.test(o)
 		o.bet, o.switchAt = bet{}, Never
-	} else if o.bet.chance < leastChance || gain < max(o.Charge*chargeShare, c.displaced(o)) {
+	} else if o.bet.chance < leastChance || gain < max(o.Charge*chargeShare, c.displaced(o)) || c.stocked(o, edge) {
 		return pb.Verdict_VERDICT_BUSY
 	}
 	return pb.Verdict_VERDICT_ADMITTED
@@ -156,12 +157,12 @@ func (c *Cell) legScore(o *order, st *stage, l *leg, before time.Duration) float
 }
 
 // cull drops the order booked on a shard that has become hopeless, if there is one. What it would have taken goes to the others.
-// That takes time in the square of the orders booked, so after finding none it waits for a little of the latest order's time.
+// It looks only at the latest orders, which are the likeliest, and after finding none it waits for a little of the latest order's time.
 func (c *Cell) cull(s *site) {
 	if len(s.booked) == 0 || c.now < s.cullAt {
 		return
 	}
-	for _, b := range slices.Backward(s.booked) {
+	for _, b := range slices.Backward(s.booked[max(len(s.booked)-mostCulled, 0):]) {
 		if !b.order.tests && chanceOf(c.score(b.order)) < hopeless {
 			c.drop(b.order)
 			return

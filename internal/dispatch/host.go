@@ -35,6 +35,7 @@ type Host struct {
 	crowded         bool
 	starved         governor.Hosts
 	slots           int
+	idle            idleness
 	blocked, owed   time.Duration
 	at              mono.Time // when owed was true
 	spare, variance float64
@@ -164,7 +165,8 @@ func (h *Host) hear(now mono.Time, m *pb.FromGate) {
 	h.clock.Hear(now, mono.Time(m.Clock))
 	h.trip, h.intake, h.crowded = window(m.TripNs), m.Intake, m.Crowded
 	h.spare, h.variance = within(float64(m.Spare), leastSpare, float64(h.Cores)), within(float64(m.Variance), 0, maxVariance)
-	h.slots, h.blocked, h.owed, h.at, h.unseen = int(m.Open), window(m.BlockedNs), window(m.OwedNs), now.Add(-h.trip), inTransit{}
+	h.setSlots(now, int(m.Open))
+	h.blocked, h.owed, h.at, h.unseen = window(m.BlockedNs), window(m.OwedNs), now.Add(-h.trip), inTransit{}
 	h.starved = governor.Hosts{Stolen: within(float64(m.Stolen), 0, 1), Squeezed: m.Squeezed}
 	h.batching.hear(m.Batching)
 	for _, j := range h.jobs {
@@ -201,7 +203,7 @@ func (h *Host) add(now mono.Time, j *job) {
 		h.doubt = scale(takes, j.cost.of.model.Spread())
 	}
 	if !j.joins {
-		h.slots = max(h.slots-1, 0)
+		h.setSlots(now, max(h.slots-1, 0))
 	}
 	if h.slots == 0 {
 		h.owed += takes

@@ -2,7 +2,6 @@ package dispatch
 
 import (
 	"slices"
-	"time"
 
 	"github.com/lanternfeed/ebb/internal/wire/lanewire"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -25,9 +24,6 @@ func (c *Cell) bind(p *part, h *Host) {
 		h.enterBatch(c.now, j)
 	}
 	h.add(c.now, j)
-	if len(p.copies) == 1 { // Only one of a step's copies runs to its end.
-		h.site.use(c.now, scale(j.cost.mean, h.paceAt(c.now))+h.batching.fixed/time.Duration(max(h.batching.size, 1)))
-	}
 
 	// A replica runs its jobs as they come, which keeps the quick requests quick, but a rescue first.
 	rank := o.rank

@@ -23,7 +23,7 @@ type order struct {
 	cutoff mono.Time
 	// hurried is by how much the client has since shortened that.
 	hurried time.Duration
-	stages []stage
+	stages  []stage
 
 	priority float64   // value per millisecond of CPU
 	rank     mono.Time // its jobs' place in a gate's queue

@@ -42,14 +42,14 @@ type part struct {
 
 // job is a step on a host.
 type job struct {
-	id     uint64
-	part   *part
-	host   *Host
-	cost   estimate
-	size   int
+	id   uint64
+	part *part
+	host *Host
+	cost estimate
+	size int
 	// Its gate may start it until finishBy.
 	sentAt, finishBy mono.Time
-	stuck  bool
+	stuck            bool
 	// granted is set while its client may still hand the call back.
 	granted *pb.Job
 	// joins is set if it shares a batch with the job before it, and so takes no core of its own.
@@ -229,16 +229,13 @@ func (c *Cell) startStep(p *part) {
 		k.share += (p.Share - k.share) * shareGain
 	}
 	usual := window(o.Stages[n].CostNs)
-	p.startBy = min(p.lastStart(to, own).Add(-startMargin), c.now.Add(max(Patience(usual), own.fullBatch(usual))))
+	p.startBy = min(p.lastStart(to, own).Add(-startMargin), c.now.Add(max(Patience(usual, own.spare), own.fullBatch(usual))))
 	to.insert(p)
 	c.feed(to)
 	if c.shed(to); !o.over {
 		c.attend(p)
 	}
 }
-
-// Patience is the longest that a plan waits for its first core in a full pool, given that stage's usual cost.
-func Patience(usual time.Duration) time.Duration { return max(scale(usual, leadWait), leastLeadWait) }
 
 // attend does what is due for a part, and has its order woken for the rest.
 func (c *Cell) attend(p *part) {
@@ -270,11 +267,10 @@ func (c *Cell) attend(p *part) {
 }
 
 // waitOn lets a part that is out of patience wait for as long as it could still finish, unless its site is full.
-// Where cores are seldom idle, a long queue serves no more plans, and only holds their replies.
 // Nor does one wait on that would be rescued, since that would take a replica from another plan.
 func (c *Cell) waitOn(p *part) {
 	s := p.queuedAt
-	if sum := s.supply(c.now); sum.hosts > 0 && p.rescueAt == Never && !s.full(c.now, sum) {
+	if sum := s.supply(c.now); sum.hosts > 0 && p.rescueAt == Never && !sum.full() {
 		p.startBy = p.lastStart(s, sum).Add(-startMargin)
 	}
 }

@@ -54,7 +54,8 @@ func (c *Cell) checkShy() {
 			continue
 		}
 		if j.id > h.seen || h.Cores == 1 {
-			h.slots, h.blocked = 0, max(h.blocked, shyPatience)
+			h.setSlots(c.now, 0)
+			h.blocked = max(h.blocked, shyPatience)
 		}
 		if j.stuck = true; c.mayCopy(j.part) {
 			c.placeAgain(j.part, h.site)

@@ -26,9 +26,6 @@ type site struct {
 	turn        int
 	summed      supply
 	summedUntil mono.Time
-	// sent is the seconds of the jobs that its hosts were sent, fading over useMemory from sentAt.
-	sent   float64
-	sentAt mono.Time
 	// A long queue is next looked through at shedAt.
 	shedAt mono.Time
 	// booked holds the admitted orders with work still to do here, if the site is a shard.
@@ -64,6 +61,7 @@ type supply struct {
 	intake          pb.Intake // the most that any takes
 	opportunistic   bool
 	spare, variance float64
+	idle            float64       // as in idleness
 	busy            float64       // the mean share of the cores that is not spare
 	pace            float64       // the mean
 	trip            time.Duration // the mean, with what a batch takes however small it is
@@ -91,6 +89,7 @@ func (s *site) supply(now mono.Time) (sum supply) {
 		sum.hosts++
 		sum.intake, sum.opportunistic = max(sum.intake, h.intake), h.Opportunistic
 		sum.spare += h.spare
+		sum.idle += h.idleAt(now)
 		sum.busy += 1 - h.spare/float64(max(h.Cores, 1))
 		sum.variance += h.variance
 		sum.pace += h.paceAt(now)
@@ -116,14 +115,6 @@ func (s *site) supply(now mono.Time) (sum supply) {
 func (s *site) crowded() bool {
 	return s != nil && slices.ContainsFunc(s.hosts, func(h *Host) bool { return h.reached() && h.crowded })
 }
-
-// use adds work that a site is sent, and returns how many cores it has lately kept busy.
-func (s *site) use(now mono.Time, work time.Duration) (cores float64) {
-	s.sent, s.sentAt = s.sent*float64(useMemory)/float64(useMemory+now.Sub(s.sentAt))+work.Seconds(), now
-	return s.sent / useMemory.Seconds()
-}
-
-func (s *site) full(now mono.Time, sum supply) bool { return s.use(now, 0) >= fullUse*sum.spare }
 
 func (s *site) hasFreeCore() bool {
 	return slices.ContainsFunc(s.hosts, func(h *Host) bool { return h.using && h.slots > 0 })
@@ -198,7 +189,7 @@ func (c *Cell) shed(s *site) {
 		startsAt mono.Time
 	}
 	var late []waiting
-	ahead, full := sum.blocked+sum.owed, s.full(c.now, sum)
+	ahead, full := sum.blocked+sum.owed, sum.full()
 	for _, p := range s.queue {
 		if at := c.now.Add(scale(ahead, shedShare/sum.spare)); !p.order.begun && at > p.startBy {
 			if late = append(late, waiting{p, at}); full || p.rescueAt != Never || at > p.lastStart(s, sum) {

@@ -99,6 +99,7 @@ const (
 	leastChance, hopeless = 0.3, 0.11
 	// A shard looks for hopeless orders after cullShare of an order's time, or after cullEach times their number squared if that is sooner.
 	cullShare, cullEach = 0.03, time.Microsecond
+	mostCulled          = 16
 	// A plan that fails uses only some of what it is charged for: chargeShare from its
 	// start, and switchCharge from the last moment for a second choice.
 	chargeShare, switchCharge = 0.6, 0.25
@@ -138,13 +139,18 @@ const (
 	feedDepth = 4
 	// A host counts as nearer by turnWeight of the time since its last job, up to turnAge.
 	turnAge, turnWeight = 20 * time.Millisecond, 0.02
-	// A site is full while its work of the last useMemory would keep fullUse of its spare cores busy.
-	useMemory, fullUse = 500 * time.Millisecond, 0.85
+	// A site is full while at most fullIdle of its spare cores have been idle, over about idleMemory.
+	idleMemory, fullIdle = 500 * time.Millisecond, 0.15
+	// A shard leaves more idle, between baseline's calls. Its bookings last for the stages before it and
+	// stockReserve reserves, or e to the stockLean times that for an order of e times the usual priority.
+	stockedIdle, stockReserve, stockLean = 0.35, 1.25, 0.5
 	// A queue over shortQueue is looked through only once in shedEach times its length.
 	shortQueue, shedEach = 32, time.Microsecond
 	// In a full site, however far off the cutoff is, a plan waits for its first core only leadWait times
 	// that stage's usual cost, or for one batch. It is refused at once if shedShare of the work ahead would take longer.
 	leadWait, leastLeadWait, shedShare = 1.7, 10 * time.Millisecond, 0.6
+	// Those waits are for a site of up to fewCores.
+	fewCores = 5
 	// startMargin is for the wait on the host, and for the jitter of the trip.
 	startMargin = time.Millisecond
 	// A rescue takes a replica from another plan, and is needless if baseline leaves the first copy alone.

@@ -36,7 +36,7 @@ func TestABurstThatHasTimeWaitsForHostsThatWouldOtherwiseBeIdle(t *testing.T) {
 
 func TestAFullPoolKeepsItsQueueShort(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	if _, longest := queueing(func(time.Duration) int { return random.IntN(5) / 4 }); longest > Patience(20*ms) {
+	if _, longest := queueing(func(time.Duration) int { return random.IntN(5) / 4 }); longest > Patience(20*ms, 2) {
 		t.Errorf("an order waited for %v", longest)
 	}
 }

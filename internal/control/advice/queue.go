@@ -98,7 +98,7 @@ func (q *queue) replay(attempts []market.Attempt, c cell) outcome {
 	}
 	for i, a := range drawn {
 		out[a.Plan].classes[a.Class].arrived++
-		q.enter(now, a, q.lags[i])
+		q.enter(now, a, q.lags[i], c.slots)
 		next := now + meanGap*q.gaps[i]
 		for len(q.waiting) > 0 && free[0] <= next {
 			first := q.waiting[len(q.waiting)-1]
@@ -120,7 +120,8 @@ func inMs(rule func(time.Duration) time.Duration, ms float64) float64 {
 	return 1e3 * rule(time.Duration(min(ms, 1e9)*float64(time.Millisecond))).Seconds()
 }
 
-func (q *queue) enter(now float64, a *market.Attempt, lag float64) {
+func (q *queue) enter(now float64, a *market.Attempt, lag, slots float64) {
+	patience := func(usual time.Duration) time.Duration { return dispatch.Patience(usual, slots) }
 	next := arrival{
 		Attempt: a, parts: min(1+math.Round(a.CostMs/q.splitMs), q.mostParts), priority: math.Inf(1), startBy: math.Inf(1),
 		finishBy: now + a.AllowedMs - q.lead[a.Plan]*(a.ElsewhereMs+lag*a.BaselineMs),
@@ -129,7 +130,7 @@ func (q *queue) enter(now float64, a *market.Attempt, lag float64) {
 		next.finishBy, next.parts = now+min(a.AllowedMs, inMs(dispatch.SwitchTime, a.CostMs)), q.mostParts
 	}
 	if !a.Booked {
-		next.priority, next.startBy = a.Value/(a.CostMs+a.ElsewhereMs), min(now+inMs(dispatch.Patience, a.UsualMs), next.finishBy-a.CostMs/next.parts)
+		next.priority, next.startBy = a.Value/(a.CostMs+a.ElsewhereMs), min(now+inMs(patience, a.UsualMs), next.finishBy-a.CostMs/next.parts)
 	}
 	at := len(q.waiting)
 	for at > 0 && q.waiting[at-1].priority >= next.priority {
