@@ -205,7 +205,7 @@ func (c *Cell) startStep(p *part) {
 	to, own, or := l.own, l.own.supply(c.now), l.or.supply(c.now)
 	switch {
 	case or.hosts == 0:
-	case own.hosts == 0 || o.Stages[n].OrIsCheaper || own.intake != pb.Intake_INTAKE_ALL && !o.begun:
+	case own.hosts == 0 || o.Stages[n].OrIsCheaper || l.spilled || own.intake != pb.Intake_INTAKE_ALL && !o.begun:
 		to, own = l.or, or
 	case or.canRescue() && !own.opportunistic:
 		p.rescueAt = p.finishBy.Add(-scale(p.orCost.mean, or.pace) - or.trip - scale(rescueMargin, max(own.busy-calmBusy, 0)) - rescueSlack)
@@ -276,18 +276,26 @@ func (c *Cell) waitOn(p *part) {
 }
 
 // spill sends a plan that would be refused to a replica of its stage's other pool, if one is ready and no other work waits for it.
-// A plan in several parts stays, since the rest of them would go to the head of the queue that was too long.
+// The stage's other parts follow, since they would otherwise go to the head of the queue that was too long.
 func (c *Cell) spill(p *part) (sent bool) {
-	or := p.leg().or
-	if p.Share < 1 || len(p.order.parts) != 1 || !or.hasReplicas() || len(or.queue) > 0 || p.queuedAt == or {
+	l, or := p.leg(), p.leg().or
+	if !or.hasReplicas() || len(or.queue) > 0 || p.queuedAt == or {
 		return false
 	}
 	h, _ := c.pick(or, p)
 	if h == nil {
 		return false
 	}
-	p.rescueAt = Never
+	l.spilled = true
+	for _, other := range p.order.parts {
+		if other.leg() == l && other.queuedAt != nil {
+			other.dequeue()
+			or.insert(other)
+			other.rescueAt = Never
+		}
+	}
 	c.bind(p, h)
+	c.feed(or)
 	return true
 }
 

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/lanternfeed/ebb/internal/base/knownbug"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -146,11 +145,12 @@ func TestAStageIsNotRefusedWhileItsOtherPoolIsIdle(t *testing.T) {
 	}
 }
 
-// splitUntilRefused sends plans in four parts to a stage with another pool, and returns how many parts the replicas got.
+// splitUntilRefused sends plans in four parts to a stage with another pool, until one is refused or reaches a replica. It returns how many parts the replicas then run.
 func splitUntilRefused(t *testing.T) (spilled int) {
 	r := newRig(t)
 	stage := on("serving")
 	stage.Or, stage.CostNs = "model", int64(40*ms)
+	waiting := func() int { return len(r.gates[replica1].jobs) + len(r.gates[replica2].jobs) }
 	for id := uint64(1); id <= 20; id++ {
 		o := r.order(stage)
 		for n := range uint32(4) {
@@ -159,7 +159,10 @@ func splitUntilRefused(t *testing.T) (spilled int) {
 			r.send(id, o, quarter)
 			o = nil
 		}
-		if spilled = len(r.gates[replica1].jobs) + len(r.gates[replica2].jobs); spilled > 0 || r.about(id).GetVerdict() == pb.Verdict_VERDICT_BUSY {
+		if waiting() > 0 || r.about(id).GetVerdict() == pb.Verdict_VERDICT_BUSY {
+			for ; waiting() > 0; spilled++ {
+				r.report(answer("part"), replica1, replica2)
+			}
 			return spilled
 		}
 	}
@@ -174,7 +177,9 @@ func TestOnePartOfASplitDoesNotSpillAndLeaveTheRestInAFullQueue(t *testing.T) {
 }
 
 func TestASplitIsNotRefusedWhileItsOtherPoolIsIdle(t *testing.T) {
-	knownbug.Shows(t, splitUntilRefused(t) == 0, "only a plan in one part spills")
+	if splitUntilRefused(t) == 0 {
+		t.Error("it was refused")
+	}
 }
 
 func TestAStageThatWasPricedOnReplicasDoesNotSpillOntoReservedHosts(t *testing.T) {

@@ -31,6 +31,7 @@ type leg struct {
 	cost            time.Duration
 	booking         *booking
 	done            float64
+	spilled         bool // as in Cell.spill
 }
 
 func gated(m *pb.OrderStage) bool { return !m.Local && m.SlowReadNs == 0 }
