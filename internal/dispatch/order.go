@@ -118,8 +118,8 @@ func (c *Cell) take(client *Client, id uint64, m *pb.Order) {
 			}
 		}
 	}
-	// What a plan does before its first call would be wasted if that call were turned away.
-	o.begun = o.begun || !gated(m.Stages[0])
+	// What a plan does before its first call would be wasted if that call were turned away, and so would its place at a store.
+	o.begun = o.begun || !gated(m.Stages[0]) || slices.ContainsFunc(o.stages, func(st stage) bool { return st.store != nil })
 	o.wakeAt, o.weight, client.orders[id] = min(o.cutoff, o.switchAt, o.vouchAt), weight, o
 	heap.Push(&c.orders, o)
 }

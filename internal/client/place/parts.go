@@ -11,8 +11,8 @@ import (
 
 const (
 	// partShare is how much of the time left the longest part should take. A part
-	// that meets no baseline varies less, and may take lonePartShare.
-	partShare, lonePartShare = 0.07, 0.22
+	// that meets no baseline varies less, and may take lonePartShare, but only up to amplePart, beside which its frames cost little.
+	partShare, lonePartShare, amplePart = 0.07, 0.22, 6 * time.Millisecond
 	// However far off the cutoff is, a plan paces itself to end within dawdle times its usual cost.
 	// One that dawdles holds its reply for longer, and gains nothing.
 	dawdle, leastDawdle = 1.5, 30 * time.Millisecond
@@ -39,7 +39,7 @@ func (o *Order) parts(now mono.Time, most int, stages []choose.Stage) int {
 	for _, st := range o.Plan.Stages {
 		usual += st.Cost
 	}
-	share := lonePartShare
+	lone := true
 	for _, st := range stages {
 		if !st.Sharded && st.Kind != choose.Store {
 			longest = max(longest, scale(st.Cost, o.Size))
@@ -51,14 +51,18 @@ func (o *Order) parts(now mono.Time, most int, stages []choose.Stage) int {
 			most = min(most, int(int64(scale(st.Cost, o.Size))/fixed/leastBatched))
 		}
 		if st.Reserved && !slices.ContainsFunc(stages, isStore) { // Each part makes its own reads of a store, which is scarcer.
-			share = partShare
+			lone = false
 		}
 	}
 	left := min(o.Cutoff.Sub(now), max(scale(usual, dawdle), leastDawdle))
 	if o.Aim != 0 {
 		left = min(left, o.Aim.Sub(now))
 	}
-	want := math.Ceil(float64(longest) / (share * float64(max(left, 1))))
+	each := scale(left, partShare)
+	if lone {
+		each = max(each, min(scale(left, lonePartShare), amplePart))
+	}
+	want := math.Ceil(float64(longest) / float64(max(each, 1)))
 	return int(max(1, min(want, float64(most), float64(longest/leastPart))))
 }
 
