@@ -40,3 +40,28 @@ func TestAFullPoolKeepsItsQueueShort(t *testing.T) {
 		t.Errorf("an order waited for %v", longest)
 	}
 }
+
+// offerToShard sends a shard of 16 cores orders that have ample time, and returns how many it books. The shard says that it has so many cores open.
+func offerToShard(t *testing.T, open uint32) (booked int) {
+	r := newRig(t)
+	g := r.gates[shardA]
+	g.Cores = 16
+	say := func() {
+		r.FromGate(r.time, g.Host, &pb.FromGate{Clock: int64(r.time.Add(skew(shardA))), Intake: pb.Intake_INTAKE_ALL, Open: open, Spare: 16, Pong: true})
+	}
+	for range 1000 {
+		say()
+		r.wait(5 * ms)
+	}
+	say()
+	for id := uint64(1); id <= 200; id++ {
+		r.send(id, r.order(on("store")), nil)
+	}
+	return len(g.site.booked)
+}
+
+func TestAShardBooksAllThatHasTimeUnlessItIsFull(t *testing.T) {
+	if idle, full := offerToShard(t, 16), offerToShard(t, 0); idle != 200 || full == 0 || full > 20 {
+		t.Errorf("an idle shard booked %d of 200, and a full one %d", idle, full)
+	}
+}

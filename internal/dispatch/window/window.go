@@ -15,6 +15,9 @@ import (
 const (
 	// A quick turn adds increase to the limit, and a slow one multiplies it by decrease.
 	increase, decrease = 0.05, 0.8
+	// A limit over laneLimit counts as several windows side by side, and a slow read after a quick turn speaks for only one of them.
+	// Otherwise a store would have to be the emptier, the more plans a cell has.
+	laneLimit = 1.0
 	// Least is the lowest limit. With longestRest, it keeps a trickle of plans going that notice a recovery.
 	Least, longestRest = 0.002, 1500 * time.Millisecond
 	// A slow read has met a queue, which more extra reads would prolong. So no turn begins for drainFor times as long as
@@ -31,6 +34,7 @@ func MayGoOn(took, slowRead time.Duration) bool {
 type Window struct {
 	limit  float64
 	flying int
+	calm   bool // No read has been slow since the last quick turn.
 	// owed is by how much the turns had overrun the limit at owedAt, in turns times nanoseconds.
 	owed            float64
 	owedAt, drained mono.Time
@@ -73,8 +77,12 @@ func (w *Window) Enter(now mono.Time) {
 // Slow takes the news of a read that took over slowRead, failed or was never reported. Call it once for a turn at most.
 func (w *Window) Slow(now mono.Time, took, slowRead time.Duration) {
 	w.advance(now)
-	w.limit = max(w.limit*decrease, Least)
-	w.drained = max(w.drained, w.blocks.note(now, took, slowRead), now.Add(min(time.Duration(max(drainFor, 1/w.limit-1)*float64(took)), longestRest)))
+	lanes := 1.0
+	if w.calm {
+		lanes = max(w.limit/laneLimit, 1)
+	}
+	w.limit, w.calm = max(w.limit*(1-(1-decrease)/lanes), Least), false
+	w.drained = max(w.drained, w.blocks.note(now, took, slowRead), now.Add(min(time.Duration(max(drainFor/lanes, 1/w.limit-1)*float64(took)), longestRest)))
 }
 
 // Leave ends a turn. quick says that it had reads, and that none was slow.
@@ -83,6 +91,7 @@ func (w *Window) Leave(now mono.Time, quick bool) {
 		w.limit += increase
 	}
 	if w.flying--; quick {
+		w.calm = true
 		w.blocks.quick++
 	}
 }

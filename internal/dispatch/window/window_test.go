@@ -68,6 +68,19 @@ func TestASlowReadLeavesTimeForItsQueueToDrain(t *testing.T) {
 	}
 }
 
+func TestALargeWindowBarelyFallsForOneSlowReadButByAFifthForTheNext(t *testing.T) {
+	const took, limit = 10 * time.Millisecond, 20
+	w := Window{limit: limit}
+	w.Enter(0)
+	w.Leave(0, true)
+	if w.Slow(0, took, took/2); w.Limit() < limit-1 || w.HasRoom(0) {
+		t.Errorf("after one: %+v", w)
+	}
+	if w.Slow(0, took, took/2); w.Limit() > decrease*limit || w.HasRoom(mono.Time(took)) {
+		t.Errorf("after two: %+v", w)
+	}
+}
+
 func TestAFractionalLimitIsKeptOnAverage(t *testing.T) {
 	const turn, span = 1000, 1_000_000
 	for _, limit := range []float64{0.1, 0.7, 1.2, 2.5} {
