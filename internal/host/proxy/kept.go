@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"io"
 	"net"
 	"net/http"
 	"slices"
@@ -20,7 +21,7 @@ const smallBody = 64 << 10
 const keptFor = 500 * time.Millisecond
 
 // kept has the idle connections to a backend that serves no baseline. An idle one may hold a
-// worker, so none is kept while a call on a new connection may be waiting for that.
+// worker, so none is kept while a call on a new connection may be waiting for that: see mayBeAwaited.
 type kept struct {
 	// allowed is a twin's word on whether to keep any. Two kept connections may lead to the same worker. So
 	// without it one is kept only while the backend has no other call, and until keptFor after it was opened.
@@ -30,12 +31,41 @@ type kept struct {
 	idle  []*keptConn
 	calls int
 	fresh int // calls on new connections
+	// open counts those that have had an answer, idle or not. The backend has been seen to serve most at once.
+	open, most int
 }
 
 type keptConn struct {
 	net.Conn
+	// wire is the same connection, as calls use it.
+	wire    wire
 	answers *bufio.Reader
 	opened  time.Time
+}
+
+// wire is what a call does with its connection.
+type wire interface {
+	io.ReadWriter
+	isSilent() bool
+	acknowledgeAtOnce()
+}
+
+// watched is a wire whose system calls Go's runtime knows of.
+type watched struct{ net.Conn }
+
+func (c watched) isSilent() bool     { return conduit.IsSilent(c.Conn) }
+func (c watched) acknowledgeAtOnce() { acknowledgeAtOnce(c.Conn) }
+
+func newKeptConn(conn net.Conn) *keptConn {
+	s := unwatch(conn)
+	return &keptConn{conn, s, bufio.NewReader(s), time.Now()}
+}
+
+func (k *kept) mayBeAwaited() bool { return k.fresh > 0 && k.open+k.fresh > k.most }
+
+func (k *kept) release(c *keptConn) {
+	k.open--
+	_ = conduit.Release(c.Conn)
 }
 
 // take returns an idle connection if one may be used. Otherwise it closes them all, and counts a call on a new one.
@@ -44,10 +74,11 @@ func (k *kept) take(reuse bool) *keptConn {
 	defer k.mu.Unlock()
 	for k.calls++; len(k.idle) > 0; {
 		c := k.idle[len(k.idle)-1]
-		if k.idle = k.idle[:len(k.idle)-1]; reuse && conduit.IsSilent(c.Conn) {
+		if k.idle = k.idle[:len(k.idle)-1]; reuse && c.wire.isSilent() {
 			return c
 		}
-		_ = conduit.Release(c.Conn)
+		k.most = 0 // One that the backend had closed may have been counted.
+		k.release(c)
 	}
 	k.fresh++
 	return nil
@@ -61,8 +92,17 @@ func (k *kept) end(c *keptConn, fresh bool) {
 	if k.calls--; fresh {
 		k.fresh--
 	}
+	if c == nil && !fresh {
+		k.open, k.most = k.open-1, 0
+		for ; len(k.idle) > 0 && k.mayBeAwaited(); k.idle = k.idle[1:] {
+			k.release(k.idle[0])
+		}
+	}
 	if c == nil {
 		return
+	}
+	if fresh {
+		k.open, k.most = k.open+1, max(k.most, k.open+1)
 	}
 	if k.allowed == nil {
 		left := keptFor - time.Since(c.opened)
@@ -70,10 +110,10 @@ func (k *kept) end(c *keptConn, fresh bool) {
 			time.AfterFunc(left, func() { k.retire(c) })
 		}
 	}
-	if allowed && k.fresh == 0 {
+	if allowed && !k.mayBeAwaited() {
 		k.idle = append(k.idle, c)
 	} else {
-		_ = conduit.Release(c.Conn)
+		k.release(c)
 	}
 }
 
@@ -83,7 +123,7 @@ func (k *kept) retire(c *keptConn) {
 	defer k.mu.Unlock()
 	if i := slices.Index(k.idle, c); i >= 0 {
 		k.idle = slices.Delete(k.idle, i, i+1)
-		_ = conduit.Release(c.Conn)
+		k.release(c)
 	}
 }
 
@@ -91,7 +131,7 @@ func (k *kept) retire(c *keptConn) {
 func (k *kept) isOpen() bool {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	return len(k.idle) > 0 && conduit.IsSilent(k.idle[0].Conn)
+	return len(k.idle) > 0 && k.idle[0].wire.isSilent()
 }
 
 // exchangeKept is exchange with no goroutine, and mostly no new connection, which costs a Python server about half a millisecond.
@@ -121,7 +161,7 @@ func (b *httpBackend) exchangeKept(r *http.Request) (answer, error) {
 		b.kept.end(nil, true)
 		return answer{}, err
 	}
-	got, _, err := b.send(&keptConn{conn, bufio.NewReader(conn), time.Now()}, true, r, request.Bytes())
+	got, _, err := b.send(newKeptConn(conn), true, r, request.Bytes())
 	return got, err
 }
 
@@ -140,8 +180,8 @@ func (b *httpBackend) send(c *keptConn, fresh bool, r *http.Request, request []b
 		_ = c.Close()
 		b.kept.end(nil, fresh)
 	}()
-	_, _ = c.Write(request) // An early answer may have ended it, and says more.
-	acknowledgeAtOnce(c.Conn)
+	_, _ = c.wire.Write(request) // An early answer may have ended it, and says more.
+	c.wire.acknowledgeAtOnce()
 	if _, err := c.answers.Peek(1); err != nil {
 		return answer{}, false, err
 	}

@@ -6,8 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/http"
+	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -89,6 +92,51 @@ func TestAKeptConnectionNeverHoldsTheWorkerThatACallWaitsFor(t *testing.T) {
 		})
 	}
 	callers.Wait()
+}
+
+func TestOverlappingCallsKeepTheirConnectionsToABackendThatServesThemAll(t *testing.T) {
+	var accepted atomic.Int64
+	arrived := make(chan chan struct{})
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+		answer := make(chan struct{})
+		arrived <- answer
+		<-answer
+	}))
+	server.Config.ConnContext = func(ctx context.Context, _ net.Conn) context.Context { accepted.Add(1); return ctx }
+	server.Start()
+	defer server.Close()
+	b := newHTTPBackend(transport.Config{}, server.Listener.Addr().String(), "")
+	b.kept = &kept{allowed: func() bool { return true }}
+	defer b.close()
+	begin := func() (end func()) {
+		done := make(chan error)
+		go func() { done <- post(t.Context(), b, "") }()
+		answer := <-arrived
+		return func() {
+			if close(answer); <-done != nil {
+				t.Error("a call failed")
+			}
+		}
+	}
+	// Up to three calls overlap, and end in any order.
+	var ends []func()
+	for r, calls := rand.New(rand.NewPCG(1, 1)), 0; calls < 500; {
+		if len(ends) == 0 || len(ends) < 3 && r.IntN(2) == 0 {
+			if ends, calls = append(ends, begin()), calls+1; calls == 250 {
+				accepted.Store(0)
+			}
+			continue
+		}
+		i := r.IntN(len(ends))
+		ends[i]()
+		ends = slices.Delete(ends, i, i+1)
+	}
+	for _, end := range ends {
+		end()
+	}
+	if accepted.Load() > 0 {
+		t.Errorf("the later half of the calls opened %d connections", accepted.Load())
+	}
 }
 
 func TestACallThatCrossesAnIdleCloseIsSentAgain(t *testing.T) {
