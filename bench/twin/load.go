@@ -9,8 +9,9 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/http"
-	"strconv"
+	"net/http/httptrace"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -92,6 +93,7 @@ func (f *front) spell(a arm, round uint64, length time.Duration, into *tally) {
 	)
 	for at := time.Duration(0); at < length; at += time.Duration(r.ExpFloat64() * float64(mean) / f.load / float64(len(f.Hosts))) {
 		q := request{due: began.Add(at), size: size(), extra: size(), host: f.addrs[r.IntN(len(f.addrs))]}
+		q.offered = f.offer >= 1 || r.Float64() < f.offer
 		// A timer of Go's may be a millisecond late.
 		for wait := syscall.NsecToTimespec(int64(time.Until(q.due))); wait.Nano() > 0 && syscall.Nanosleep(&wait, &wait) != nil; {
 		}
@@ -107,35 +109,44 @@ type request struct {
 	due         time.Time
 	size, extra float64
 	host        string
+	offered     bool
 }
 
 func (f *front) request(a arm, q request, into *spell) {
 	var (
 		took time.Duration
+		call trip
+		job  atomic.Pointer[[3]time.Duration]
 		res  ebb.Result[struct{}]
 		err  error
 	)
-	baseline := func(ctx context.Context) (struct{}, error) {
+	baseline := func(ctx context.Context) (none struct{}, err error) {
 		defer func() { time.Sleep(time.Until(q.due.Add(took + time.Duration(f.sideMillis)*time.Millisecond))) }()
 		defer func() { took = time.Since(q.due) }()
+		path := "/"
 		if a == control {
-			return f.get(ctx, f.direct, q.host+plainPath, q.size)
+			path = plainPath
 		}
-		return f.get(ctx, f.direct, q.host+"/", q.size)
+		call, err = f.get(ctx, f.direct, q.host+path, q.size)
+		return none, err
 	}
-	if a == withExtra {
+	if a == withExtra && q.offered {
 		res, err = ebb.Do(context.Background(), f.client, ebb.Request{Endpoint: "home", Start: q.due, Size: q.extra}, baseline,
-			ebb.Plans[struct{}]{"heavy": func(ctx context.Context) (struct{}, error) { return f.get(ctx, f.model, "model/", q.extra) }})
+			ebb.Plans[struct{}]{"heavy": func(ctx context.Context) (none struct{}, err error) {
+				asked := time.Duration(time.Now().UnixNano())
+				t, err := f.get(ctx, f.model, "model/", q.extra)
+				work := time.Duration(q.extra * float64(f.callMicros) * 1e3)
+				job.Store(&[3]time.Duration{t.began - asked, t.ended - t.began - work, time.Duration(time.Now().UnixNano()) - t.ended})
+				return none, err
+			}})
 	} else {
 		_, err = baseline(context.Background())
 	}
 	whole, unit := time.Since(q.due), float64(f.callMicros)/1e6
-	if f.sideMillis > 0 {
-		whole = took
-	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	into.baseline, into.reply, into.used = append(into.baseline, took.Seconds()*1e3), append(into.reply, whole.Seconds()*1e3), into.used+q.size*unit
+	into.atHost = append(into.atHost, (call.ended-call.sent).Seconds()*1e3)
 	into.calls = append(into.calls, timed{q.host, q.due, q.due.Add(took)})
 	if into.reasons == nil {
 		into.reasons = map[string]int{}
@@ -144,24 +155,34 @@ func (f *front) request(a arm, q request, into *spell) {
 		into.failed++
 	} else if res.Label == ebb.Enhanced {
 		into.served += q.extra * unit
+		for phase, took := range job.Load() {
+			into.phases[phase] = append(into.phases[phase], took.Seconds()*1e3)
+		}
 	}
 }
 
+// trip has the times at which a call was sent, and at which its handler began and ended.
+type trip struct{ sent, began, ended time.Duration }
+
 // get makes a call and checks its answer.
-func (f *front) get(ctx context.Context, c *http.Client, target string, size float64) (none struct{}, err error) {
-	steps := strconv.Itoa(int(size * float64(f.callMicros*f.StepsPerMilli) / 1000))
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+target+"?steps="+steps, nil)
+func (f *front) get(ctx context.Context, c *http.Client, target string, size float64) (t trip, err error) {
+	var sent atomic.Int64
+	steps := int(size * float64(f.callMicros*f.StepsPerMilli) / 1000)
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{WroteHeaders: func() { sent.Store(time.Now().UnixNano()) }})
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("http://%s?steps=%d", target, steps), nil)
 	if err != nil {
-		return none, err
+		return t, err
 	}
 	resp, err := c.Do(req)
 	if err != nil {
-		return none, err
+		return t, err
 	}
 	defer resp.Body.Close()
+	var done int
 	body, err := io.ReadAll(resp.Body)
-	if err == nil && string(body) != steps {
-		err = fmt.Errorf("asked for %s steps, and got %q", steps, body)
+	if _, bad := fmt.Sscan(string(body), &done, &t.began, &t.ended); err == nil && (bad != nil || done != steps) {
+		err = fmt.Errorf("asked for %d steps, and got %q", steps, body)
 	}
-	return none, err
+	t.sent = time.Duration(sent.Load())
+	return t, err
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -21,7 +22,7 @@ import (
 //	equal     a cgroup each, of equal weight
 //	quota     one cgroup for both, with a quota of half the cores. The load is a share of all cores still.
 //
-// All but the first two need root, and the cgroups are those of version 1.
+// All but the first two need root. The cgroups are of whichever version has the CPU controller.
 type places struct {
 	baseline, twin []string
 	made           []string
@@ -30,7 +31,13 @@ type places struct {
 
 func newPlaces(s setup) (*places, error) {
 	p := &places{}
-	pod := fmt.Sprintf("/sys/fs/cgroup/cpu/ebb-twin-%d", os.Getpid())
+	root, weight, core, least, quota := "/sys/fs/cgroup/cpu", "cpu.shares", 1024, 2, "cpu.cfs_quota_us"
+	_, err := os.Stat("/sys/fs/cgroup/cgroup.controllers")
+	version2 := err == nil
+	if version2 {
+		root, weight, core, least, quota = "/sys/fs/cgroup", "cpu.weight", 40, 1, "cpu.max"
+	}
+	pod := fmt.Sprintf("%s/ebb-twin-%d", root, os.Getpid())
 	switch s.place {
 	case "same":
 	case "session":
@@ -38,15 +45,17 @@ func newPlaces(s setup) (*places, error) {
 	case "realtime":
 		p.baseline = []string{"chrt", "--rr", "1"}
 	case "quota":
-		p.baseline = p.cgroup(pod, "cpu.cfs_quota_us", 100_000*s.cores*s.hosts/2)
+		p.baseline = p.cgroup(pod, quota, 100_000*s.cores*s.hosts/2)
 		p.twin = p.baseline
 	case "apart", "idle", "equal":
-		p.cgroup(pod, "cpu.shares", 1024*s.cores)
-		p.baseline = p.cgroup(pod+"/baseline", "cpu.shares", 1024*s.cores)
+		if p.cgroup(pod, weight, core*s.cores); version2 {
+			p.err = errors.Join(p.err, os.WriteFile(pod+"/cgroup.subtree_control", []byte("+cpu"), 0o644))
+		}
+		p.baseline = p.cgroup(pod+"/baseline", weight, core*s.cores)
 		setting := map[string]struct {
 			file  string
 			value int
-		}{"apart": {"cpu.shares", 2}, "idle": {"cpu.idle", 1}, "equal": {"cpu.shares", 1024 * s.cores}}[s.place]
+		}{"apart": {weight, least}, "idle": {"cpu.idle", 1}, "equal": {weight, core * s.cores}}[s.place]
 		p.twin = p.cgroup(pod+"/twin", setting.file, setting.value)
 	default:
 		p.err = fmt.Errorf("no place is called %q", s.place)
@@ -64,8 +73,9 @@ func (p *places) cgroup(dir, file string, value int) (wrapper []string) {
 func (p *places) throttles() (n float64) {
 	for _, dir := range p.made {
 		stat, _ := os.ReadFile(filepath.Join(dir, "cpu.stat"))
-		var periods, throttled float64
-		_, _ = fmt.Sscanf(string(stat), "nr_periods %f\nnr_throttled %f", &periods, &throttled)
+		var throttled float64
+		_, count, _ := strings.Cut(string(stat), "nr_throttled")
+		_, _ = fmt.Sscan(count, &throttled)
 		n += throttled
 	}
 	return n

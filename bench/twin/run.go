@@ -15,6 +15,8 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+
+	"github.com/prometheus/procfs"
 )
 
 // runOrder is one set-up's part of a race.
@@ -81,19 +83,20 @@ func (c *runCmd) Run() (err error) {
 		measure = s.timeFreezes
 	}
 	line, err := measure()
-	if s.design == "twin" {
-		line += s.reckonedHarm()
+	if s.design == "twin" && s.Freezes == 0 {
+		line += s.guardsFigures()
 	}
 	log, _ := os.ReadFile(s.log.Name())
-	for _, held := range regexp.MustCompile(`no extra work" reason=(\w+)`).FindAllSubmatch(log, 3) {
-		line += " held:" + string(held[1])
+	for _, held := range regexp.MustCompile(`(?:no extra work"|cores free" (cores=\d+)) reason=(\w+)`).FindAllSubmatch(log, 6) {
+		line += fmt.Sprintf(" held:%s:%s", held[2], held[1])
 	}
 	fmt.Println(s.Setup, line)
 	return err
 }
 
-// reckonedHarm is what a twin's guard goes by, over all arms, as a share of baseline's CPU.
-func (s *site) reckonedHarm() string {
+// guardsFigures is what the last twin's own coin has shown: baseline's waits as a share of its CPU, without extra work and with, and the share of spells without.
+// It ends with all of the sidecar's CPU, over the jobs that it began.
+func (s *site) guardsFigures() string {
 	resp, err := http.Get("http://" + s.twin.web + "/metrics")
 	if err != nil {
 		return " " + err.Error()
@@ -105,7 +108,13 @@ func (s *site) reckonedHarm() string {
 		_, _ = fmt.Sscan(rest, &value)
 		return value
 	}
-	return fmt.Sprintf(" reckoned %.1f%%", 100*read("ebb_twin_harm_seconds_total")/read("ebb_gate_baseline_busy_seconds_total"))
+	spell := func(what, extra string) float64 {
+		return read(fmt.Sprintf("ebb_twin_spell_%sseconds_total{extra=%q}", what, extra))
+	}
+	sidecar, _ := procfs.NewProc(s.twin.pid)
+	stat, _ := sidecar.Stat()
+	return fmt.Sprintf(" coin %.1f>%.1f%% off %.0f%% sidecar %.0fus", 100*spell("wait_", "off")/spell("cpu_", "off"), 100*spell("wait_", "on")/spell("cpu_", "on"),
+		100*spell("", "off")/(spell("", "off")+spell("", "on")), 1e6*stat.CPUTime()/(read(`ebb_gate_extra_calls_total{ending="finished"}`)+read(`ebb_gate_extra_calls_total{ending="abandoned"}`)))
 }
 
 func (s *site) nextAddr() string {

@@ -41,13 +41,14 @@ func (c *serveCmd) Run() error {
 				turns <- struct{}{}
 				defer func() { <-turns }()
 			}
+			began := time.Now()
 			steps, _ := strconv.Atoi(r.FormValue("steps"))
 			split(steps, func(left int) {
 				for ; left > 0 && yield(r.Context()) == nil; left -= sliceSteps {
 					step(min(left, sliceSteps))
 				}
 			})
-			fmt.Fprint(w, steps)
+			fmt.Fprint(w, steps, began.UnixNano(), time.Now().UnixNano())
 		}
 	}
 	mux, plain := http.NewServeMux(), handler(func(context.Context) error { return nil })

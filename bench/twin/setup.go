@@ -22,18 +22,20 @@ type setup struct {
 	load  float64
 	// callMicros is the mean of baseline's calls, and of the extra ones.
 	callMicros int
-	// sideMillis makes each request wait that long for something else too, which gives plans more time. p99 is then that of baseline's call.
+	// sideMillis makes each request wait that long for something else too, which gives plans more time.
 	sideMillis int
+	// offer is the share of the requests that have a plan. With few, no job waits for another.
+	offer float64
 	// place is where the twin runs: see place.go.
 	place string
 	env   []string
 }
 
 func parseSetup(text string) (s setup, err error) {
-	s = setup{design: "twin", work: "burn", hosts: 1, cores: 4, load: 0.6, callMicros: 4000, place: "same"}
+	s = setup{design: "twin", work: "burn", hosts: 1, cores: 4, load: 0.6, offer: 1, callMicros: 4000, place: "same"}
 	fields := map[string]any{
 		"design": &s.design, "work": &s.work, "hosts": &s.hosts, "cores": &s.cores, "threads": &s.threads,
-		"queue": &s.queue, "load": &s.load, "us": &s.callMicros, "side": &s.sideMillis, "place": &s.place,
+		"queue": &s.queue, "load": &s.load, "us": &s.callMicros, "side": &s.sideMillis, "place": &s.place, "offer": &s.offer,
 	}
 	for field := range strings.SplitSeq(text, ",") {
 		name, value, _ := strings.Cut(field, "=")

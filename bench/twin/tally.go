@@ -18,9 +18,11 @@ import (
 
 // spell is what happened in one. Latencies are in milliseconds, and the rest in seconds.
 type spell struct {
-	baseline, reply     []float64
-	calls               []timed
-	inOrder             []float64
+	baseline, reply []float64
+	calls           []timed
+	inOrder, atHost []float64
+	// phases has served jobs' times on the way in, in their handlers beyond their work, and on the way out.
+	phases              [3][]float64
 	used, spare, served float64
 	failed              int
 	reasons             map[string]int
@@ -84,9 +86,12 @@ func (t *tally) sum(rounds []int) (all spell) {
 	for _, round := range rounds {
 		s := t.spells[round]
 		all.baseline, all.reply = append(all.baseline, s.baseline...), append(all.reply, s.reply...)
-		all.inOrder = append(all.inOrder, s.inOrder...)
+		all.inOrder, all.atHost = append(all.inOrder, s.inOrder...), append(all.atHost, s.atHost...)
 		all.used, all.spare, all.served, all.failed = all.used+s.used, all.spare+s.spare, all.served+s.served, all.failed+s.failed
 		all.kernel = kernel{all.ran + s.ran, all.waited + s.waited, all.stolen + s.stolen, all.throttles + s.throttles}
+		for i := range s.phases {
+			all.phases[i] = append(all.phases[i], s.phases[i]...)
+		}
 		for reason, n := range s.reasons {
 			all.reasons[reason] += n
 		}
@@ -115,7 +120,7 @@ func (f *front) ratio(a arm, rounds []int) string {
 }
 
 // summary has the share of the spare CPU that reached replies, and then the arm with extra work against the control: p99,
-// baseline's mean, its CPU time, and its threads' waits as a share of that.
+// baseline's mean, its CPU time, and its threads' waits as a share of that. The figures at the host leave out the front end's delays.
 func (f *front) summary() string {
 	var rounds []int
 	for round := range f.tallies[withExtra].spells {
@@ -127,12 +132,15 @@ func (f *front) summary() string {
 	if f.design != "gate" {
 		fmt.Fprintf(&line, " busy %.0f%%", 100*with.ran/(with.used+with.spare))
 	}
+	stolenAlone := ""
 	if f.Always {
 		fmt.Fprintf(&line, " p99 %.1fms", quantile(with.reply, 0.99))
 	} else {
 		alone := f.tallies[control].sum(rounds)
 		fmt.Fprintf(&line, " p99 %.1fms x%s mean x%.3f cpu x%.3f waits %.1f>%.1f%%", quantile(alone.reply, 0.99), f.ratio(withExtra, rounds),
 			stat.Mean(with.baseline, nil)/stat.Mean(alone.baseline, nil), with.ran/alone.ran, 100*alone.waited/alone.ran, 100*with.waited/with.ran)
+		fmt.Fprintf(&line, " at-host p99 x%.3f mean x%.3f", quantile(with.atHost, 0.99)/quantile(alone.atHost, 0.99), stat.Mean(with.atHost, nil)/stat.Mean(alone.atHost, nil))
+		stolenAlone = fmt.Sprintf("%.1f>", 100*alone.stolen/(alone.used+alone.spare))
 		if with.failed += alone.failed; f.place == "quota" {
 			fmt.Fprintf(&line, " throttles %.0f>%.0f", alone.throttles, with.throttles)
 		}
@@ -141,7 +149,12 @@ func (f *front) summary() string {
 		alone, through := f.tallies[control].sum(rounds), f.tallies[gated].sum(rounds)
 		fmt.Fprintf(&line, " in-order %.1fms x%.3f gate-alone x%s cpu x%.3f", quantile(alone.inOrder, 0.99), quantile(with.inOrder, 0.99)/quantile(alone.inOrder, 0.99), f.ratio(gated, rounds), through.ran/alone.ran)
 	}
-	fmt.Fprintf(&line, " stolen %.1f%% failed %d", 100*with.stolen/(with.used+with.spare), with.failed)
+	fmt.Fprintf(&line, " stolen %s%.1f%% failed %d", stolenAlone, 100*with.stolen/(with.used+with.spare), with.failed)
+	for i, name := range []string{"in", "stalled", "out"} {
+		if times := with.phases[i]; f.offer < 1 && len(times) > 0 {
+			fmt.Fprintf(&line, " %s %.2f/%.2f/%.2fms", name, quantile(times, 0.5), quantile(times, 0.9), quantile(times, 0.99))
+		}
+	}
 	for _, reason := range slices.Sorted(maps.Keys(with.reasons)) {
 		if share := 100 * with.reasons[reason] / len(with.reply); share >= 3 {
 			fmt.Fprintf(&line, " %s:%d", reason, share)

@@ -3,15 +3,24 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 // A step is about a microsecond of work, and a slice is what a server does between two chances to yield.
 const sliceSteps = 50
+
+// A step of arithmetic has stepRounds, and touches any shared word so many times.
+const stepRounds, touches = 500, 4
 
 var sink atomic.Pointer[[]*uint64]
 
@@ -20,6 +29,7 @@ var sink atomic.Pointer[[]*uint64]
 //	burn     arithmetic in registers
 //	garbage  the same, and 50 kB of small objects a millisecond
 //	memory   a scan of a table of 512 MiB, from a random place
+//	cache    burn, with a word of a shared mapping, which the twin's copy writes and baseline's reads. So each slows the other's CPU, on any machine.
 //	pool     burn, with each call split among a pool of threads
 //	spin     the same, and the threads spin for 20 ms before they sleep
 func stepper(kind string) (func(steps int) uint64, error) {
@@ -35,6 +45,8 @@ func stepper(kind string) (func(steps int) uint64, error) {
 			sink.Store(&litter)
 			return burn(steps)
 		}, nil
+	case "cache":
+		return contend()
 	case "memory":
 		const wordsPerStep = 2048
 		table := make([]uint64, 64<<20)
@@ -52,9 +64,32 @@ func stepper(kind string) (func(steps int) uint64, error) {
 	return nil, fmt.Errorf("no work is called %q", kind)
 }
 
-func burn(steps int) uint64 {
-	x := uint64(1)
-	for range steps * 500 {
+func contend() (func(steps int) uint64, error) {
+	file, err := os.OpenFile(filepath.Join(os.TempDir(), "ebb-twin-word"), os.O_CREATE|os.O_RDWR, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	page, err := unix.Mmap(int(file.Fd()), 0, os.Getpagesize(), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err := errors.Join(err, file.Truncate(int64(len(page)))); err != nil {
+		return nil, err
+	}
+	class, err := unix.SchedGetAttr(0, 0)
+	word := (*atomic.Uint64)(unsafe.Pointer(&page[0]))
+	return func(steps int) (x uint64) {
+		for range steps * touches {
+			if x = mix(x+word.Load()+1, stepRounds/touches); class.Policy == unix.SCHED_IDLE {
+				word.Store(x)
+			}
+		}
+		return x
+	}, err
+}
+
+func burn(steps int) uint64 { return mix(1, steps*stepRounds) }
+
+func mix(x uint64, rounds int) uint64 {
+	for range rounds {
 		x ^= x << 13
 		x ^= x >> 7
 		x ^= x << 17
