@@ -65,7 +65,13 @@ func twinMetrics(t *twin.Twin) prometheus.Collector {
 		for _, reason := range twin.Reasons {
 			s.With("reason", string(reason)).Flag("ebb_twin_held", "Whether the twin does no extra work for this reason.", stats.Held == reason)
 		}
-		s.Counter("ebb_twin_harm_seconds_total", "Core-time that extra work is reckoned to have had while a thread of baseline's waited.", stats.Harm.Seconds())
+		for extra, spells := range map[string]twin.Spells{"on": stats.With, "off": stats.Without} {
+			arm := s.With("extra", extra)
+			arm.Counter("ebb_twin_spell_seconds_total", "Time in which the guard's coin had extra work on, or off.", spells.Span.Seconds())
+			arm.Counter("ebb_twin_spell_cpu_seconds_total", "Baseline's core-time in those spells.", spells.Baseline.Seconds())
+			arm.Counter("ebb_twin_spell_wait_seconds_total", "How long baseline's threads waited for a core in those spells.", spells.Waited.Seconds())
+		}
+		s.Gauge("ebb_twin_free_cores", "Cores that baseline leaves, and the guard has extra work leave too.", float64(stats.Free))
 		s.Counter("ebb_twin_freezes_total", "Times that the copy was frozen.", float64(stats.Freezes))
 		s.Counter("ebb_twin_restarts_total", "Times that the copy ended, or could not be started.", float64(stats.Restarts))
 	})

@@ -2,26 +2,37 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/health"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 
+	"github.com/lanternfeed/ebb"
 	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/transport"
 )
 
 // asModel makes the test binary a model server, on the addresses in it. It hangs while the file in hangsWhile exists.
 const asModel, hangsWhile = "EBB_TEST_AS_MODEL", "EBB_TEST_HANGS_WHILE"
+
+// modelKind makes that server speak "grpc", or compute without end after its first call, as a pool that "spins" does.
+const modelKind = "EBB_TEST_MODEL_KIND"
 
 func init() {
 	addrs := strings.Fields(os.Getenv(asModel))
@@ -31,8 +42,24 @@ func init() {
 	sharing := net.ListenConfig{Control: func(_, _ string, c syscall.RawConn) error {
 		return c.Control(func(fd uintptr) { must(0, unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_REUSEPORT, 1)) })
 	}}
+	spin := sync.OnceFunc(func() {
+		go func() {
+			for os.Getpid() > 0 {
+			}
+		}()
+	})
 	for _, addr := range addrs {
-		go http.Serve(must(sharing.Listen(context.Background(), "tcp", addr)), http.HandlerFunc(func(http.ResponseWriter, *http.Request) { //nolint:errcheck // It is killed.
+		l := must(sharing.Listen(context.Background(), "tcp", addr))
+		if os.Getenv(modelKind) == "grpc" {
+			server := grpc.NewServer()
+			healthpb.RegisterHealthServer(server, health.NewServer())
+			go server.Serve(l) //nolint:errcheck // It is killed.
+			continue
+		}
+		go http.Serve(l, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { //nolint:errcheck // The same.
+			if os.Getenv(modelKind) == "spins" {
+				spin()
+			}
 			if _, err := os.Stat(os.Getenv(hangsWhile)); err == nil {
 				select {}
 			}
@@ -49,24 +76,55 @@ type pair struct {
 	baselineAddr      string
 	hang, pidFile     string
 	addrs             proxyAddrs
+	// kind is the copy's modelKind.
+	kind string
+	// program is the test binary, and user is nil for the test's own.
+	program string
+	user    *syscall.Credential
+	// cgroup, if set, is the folder of the one for the next process.
+	cgroup string
 }
 
 // startBaseline is for tests that wait for the idle class, which gets next to nothing on a machine that other tests fill.
-func startBaseline(t *testing.T) *pair {
+func startBaseline(t *testing.T) *pair { return startBaselineAs(t, nil) }
+
+var nobody = &syscall.Credential{Uid: 65534, Gid: 65534}
+
+func startBaselineAs(t *testing.T, user *syscall.Credential) *pair {
 	slowtest.Alone(t)
 	dir := t.TempDir()
-	p := &pair{t: t, baselineAddr: freeAddr(), hang: dir + "/hang", pidFile: dir + "/pid"}
+	p := &pair{t: t, baselineAddr: freeAddr(), hang: dir + "/hang", pidFile: dir + "/pid", program: must(os.Executable()), user: user}
+	if user != nil {
+		must(0, errors.Join(os.Chmod(filepath.Dir(dir), 0o755), os.Chmod(dir, 0o777), os.WriteFile(dir+"/program", must(os.ReadFile(p.program)), 0o755)))
+		p.program = dir + "/program"
+	}
 	p.pilot = startPilot(t, writeFile(t, "ebb.yaml", strings.Replace(modelConfig, "opportunistic", "reserved", 1)), transport.Config{})
-	p.baseline = spawn(t, []string{asModel + "=" + p.baselineAddr}, must(os.Executable()))
+	p.baseline = p.spawn(asModel + "=" + p.baselineAddr)
 	return p
 }
 
+func (p *pair) spawn(env string, args ...string) *process {
+	cmd := exec.Command(p.program, args...)
+	if p.cgroup != "" { // It waits to be moved, since its user may not move it.
+		cmd = exec.Command("sh", append([]string{"-c", `until grep -qx $$ "$0/cgroup.procs"; do sleep 0.05; done; exec "$@"`, p.cgroup}, cmd.Args...)...)
+	}
+	cmd.Dir, cmd.SysProcAttr = filepath.Dir(p.pidFile), &syscall.SysProcAttr{Credential: p.user}
+	started := spawnCmd(p.t, []string{env}, cmd)
+	if p.cgroup != "" {
+		setIn(p.cgroup, "cgroup.procs", strconv.Itoa(cmd.Process.Pid))
+	}
+	return started
+}
+
 func (p *pair) startTwin(alsoListens string, flags ...string) {
-	own := freeAddr()
+	own, scheme := freeAddr(), "http://"
+	if p.kind == "grpc" {
+		scheme = "grpc://"
+	}
 	_, port, _ := net.SplitHostPort(p.baselineAddr)
-	script := fmt.Sprintf(`%s="%s %s" %s=%s "$0" & echo $! > %s; wait`, asModel, alsoListens, own, hangsWhile, p.hang, p.pidFile)
-	args := append([]string{"twin", "--json", "--pool", "model", "--beside", ":" + port, "--backend", "http://" + own, "--relay", p.pilot.Relay, "--http", freeAddr()}, flags...)
-	p.sidecar = spawnEbb(p.t, append(args, "--", "sh", "-c", script, must(os.Executable()))...)
+	script := fmt.Sprintf(`%s="%s %s" %s=%s %s=%s "$0" & echo $! > %s; wait`, asModel, alsoListens, own, hangsWhile, p.hang, modelKind, p.kind, p.pidFile)
+	args := append([]string{"twin", "--json", "--pool", "model", "--beside", ":" + port, "--backend", scheme + own, "--relay", p.pilot.Relay, "--http", freeAddr()}, flags...)
+	p.sidecar = p.spawn(asEbb+"=1", append(args, "--", "sh", "-c", script, p.program)...)
 	p.sidecar.firstJSON(&p.addrs)
 }
 
@@ -181,6 +239,67 @@ func TestACopyNeverOutlivesItsSidecar(t *testing.T) {
 			p.awaitState("the copy to end", p.copyPID(), "gone")
 			p.checkBaseline()
 		})
+	}
+}
+
+func TestATwinNeedsNoRoot(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("the other tests show it")
+	}
+	p := startBaselineAs(t, nobody)
+	p.startTwin("")
+	front := startService(t, transport.Config{}, callOverHTTP, p.pilot.Relay)
+	awaitMore(t, "enhanced replies", &front.enhanced, 10)
+	if policy := statOf(p.copyPID()).Policy; policy != unix.SCHED_IDLE {
+		t.Errorf("the copy has the policy %d", policy)
+	}
+	fetch(http.DefaultClient, http.MethodPost, p.addrs.HTTP+"/reclaim", nil)
+	p.awaitState("the copy to freeze", p.copyPID(), "T")
+	p.sidecar.end(syscall.SIGKILL)
+	p.awaitState("the copy to end", p.copyPID(), "gone")
+	p.checkBaseline()
+}
+
+func TestACopyThatSpeaksGRPCServesAgainAfterAFreezeAndADeath(t *testing.T) {
+	p := startBaseline(t)
+	p.kind = "grpc"
+	p.startTwin("")
+	front := startService(t, transport.Config{}, func(ctx context.Context) error {
+		_, err := healthpb.NewHealthClient(ebb.Stage(ctx, "model")).Check(ctx, &healthpb.HealthCheckRequest{})
+		return err
+	}, p.pilot.Relay)
+	awaitMore(t, "enhanced replies", &front.enhanced, 10)
+	fetch(http.DefaultClient, http.MethodPost, p.addrs.HTTP+"/reclaim", nil)
+	p.awaitState("the copy to freeze", p.copyPID(), "T")
+	fetch(http.DefaultClient, http.MethodPost, p.addrs.HTTP+"/resume", nil)
+	awaitMore(t, "enhanced replies after a freeze", &front.enhanced, 20)
+	old := p.copyPID()
+	must(0, syscall.Kill(old, syscall.SIGKILL))
+	p.awaitState("the copy to end", old, "gone")
+	awaitMore(t, "enhanced replies after a death", &front.enhanced, 20)
+}
+
+func TestACopyThatSpinsIsFrozenWithAdvice(t *testing.T) {
+	p := startBaseline(t)
+	p.kind = "spins"
+	p.startTwin("")
+	var answered atomic.Bool
+	startService(t, transport.Config{}, func(ctx context.Context) error {
+		if answered.Load() { // Spinning shows only between calls.
+			return nil
+		}
+		err := callOverHTTP(ctx)
+		if err == nil {
+			answered.Store(true)
+		}
+		return err
+	}, p.pilot.Relay)
+	eventually(t, "the advice", func() bool {
+		return strings.Contains(p.sidecar.stderr.String()+p.sidecar.stdout.String(), "OMP_WAIT_POLICY")
+	})
+	p.awaitState("the copy to freeze", p.copyPID(), "T")
+	if _, page := fetch(http.DefaultClient, http.MethodGet, p.addrs.HTTP+"/metrics", nil); !strings.Contains(page, `ebb_twin_held{reason="spinning"} 1`) {
+		t.Error("the metrics do not give the reason")
 	}
 }
 

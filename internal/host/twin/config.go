@@ -6,7 +6,6 @@ package twin
 
 import (
 	"os"
-	"time"
 
 	"github.com/lanternfeed/ebb/internal/host/proxy"
 )
@@ -32,6 +31,8 @@ const (
 	Misplaced Reason = "misplaced"
 	// Harmful is a twin that was measured to keep baseline waiting.
 	Harmful Reason = "harmful"
+	// Slowing is a twin that was measured to make baseline's calls take more CPU.
+	Slowing Reason = "slowing"
 	// Spinning is a server whose threads compute while they wait.
 	Spinning Reason = "spinning"
 	// Full is a baseline that leaves no CPU.
@@ -41,13 +42,14 @@ const (
 )
 
 // Reasons lists them all.
-var Reasons = []Reason{Misplaced, Harmful, Spinning, Full, Quota}
+var Reasons = []Reason{Misplaced, Harmful, Slowing, Spinning, Full, Quota}
 
 const stopSpinning = "turn spinning off in both copies (OMP_WAIT_POLICY=passive, KMP_BLOCKTIME=0, or ONNX Runtime's session.intra_op.allow_spinning=0), or give each call one thread"
 
 // advice says what to change. That for Misplaced depends on the place.
 var advice = map[Reason]string{
 	Harmful:  "baseline's threads waited for cores that extra work had: give the twin a cgroup beside baseline's with cpu.idle or the least weight, and give baseline no more busy threads than cores",
+	Slowing:  "baseline took more CPU beside extra work, so the two compete for the memory's bandwidth, for caches or for hardware threads: lower --slots",
 	Spinning: "the copy computes while it has no call, so its threads spin, and baseline's probably do too: " + stopSpinning,
 	Full:     "baseline leaves too little CPU. If it is not that busy, its threads spin: " + stopSpinning,
 	Quota:    "the twin shares a CPU quota with baseline, whose busiest periods leave none of it: raise the quota, or give the twin a cgroup or container outside it",
@@ -60,7 +62,9 @@ type Stats struct {
 	// Copy is the copy's process, or zero.
 	Copy   int
 	Frozen bool
-	// Harm is the core-time that extra work is reckoned to have had while a thread of baseline's waited.
-	Harm              time.Duration
+	// Free is how many cores the guard has extra work keep free.
+	Free int
+	// With and Without sum the spells that the guard's coin gave extra work, and those that it did not.
+	With, Without     Spells
 	Freezes, Restarts int64
 }

@@ -93,7 +93,7 @@ func (c *serverCopy) kill() {
 func (t *Twin) keepCopy(ctx context.Context) {
 	for pause := firstRestart; t.awaitPlace(ctx); pause = min(2*pause, lastRestart) {
 		began := time.Now()
-		err := t.runCopy(ctx)
+		err := onIdleThread(func() error { return t.runCopy(ctx) })
 		if ctx.Err() != nil {
 			return
 		}

@@ -45,15 +45,10 @@ type thread struct {
 	id int
 	// These files are open.
 	stat, schedstat int
-	times           times
+	// How long it had ever run and waited for a core, as of readWaits. They are zero if not known.
+	ran, waited time.Duration
 	status
 	ranAt mono.Time
-}
-
-// times is how long a thread has ever run, and waited for a core. It is zero if they are not known.
-type times struct {
-	ran, waited time.Duration
-	runnable    bool
 }
 
 // status is part of what proc_pid_stat(5) says of a thread.
@@ -161,23 +156,21 @@ func (f *family) listThreads(now mono.Time, p *process) {
 	}
 }
 
-// readWaits takes the core-time that the family has used since the last call, and must follow readThreads. The kernel counts a wait for a core when it ends.
-// It returns the waits of the threads that were runnable then, and the longest that any thread has waited beyond what the others ran.
-func (f *family) readWaits(now mono.Time, used time.Duration) (waited, lost time.Duration) {
+// readWaits returns how long the threads have waited for a core since the last call. The kernel counts a wait when it ends.
+// None counts for over twice what it ran: Go's monitor thread, for one, waits behind its own process for most of the time.
+func (f *family) readWaits(now mono.Time) (sum time.Duration) {
 	for _, t := range f.threads {
-		was := t.times
-		if t.times = (times{}); now.Sub(t.ranAt) > restsAfter {
+		ran, waited := t.ran, t.waited
+		if t.ran = 0; now.Sub(t.ranAt) > restsAfter {
 			continue
 		}
-		if t.times = t.readTimes(f.text[:]); was.ran == 0 || t.times.ran == 0 {
-			continue
+		first, rest, _ := bytes.Cut(readAll(t.schedstat, f.text[:]), []byte(" "))
+		second, _, _ := bytes.Cut(rest, []byte(" "))
+		if t.ran, t.waited = time.Duration(number(first)), time.Duration(number(second)); ran > 0 && t.ran > 0 {
+			sum += min(t.waited-waited, 2*(t.ran-ran))
 		}
-		if was.runnable {
-			waited += t.times.waited - was.waited
-		}
-		lost = max(lost, t.times.waited-was.waited-max(used-(t.times.ran-was.ran), 0))
 	}
-	return waited, lost
+	return sum
 }
 
 func (f *family) close() {
@@ -210,12 +203,6 @@ func (t *thread) read(now mono.Time, text []byte) bool {
 		t.ranAt = now
 	}
 	return true
-}
-
-func (t *thread) readTimes(text []byte) times {
-	ran, rest, _ := bytes.Cut(readAll(t.schedstat, text), []byte(" "))
-	waited, _, _ := bytes.Cut(rest, []byte(" "))
-	return times{time.Duration(number(ran)), time.Duration(number(waited)), t.state == 'R'}
 }
 
 func (t *thread) close() {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 	"slices"
 	"syscall"
 	"time"
@@ -16,15 +17,33 @@ func makeIdle(thread int) error {
 	return unix.SchedSetAttr(thread, &unix.SchedAttr{Policy: unix.SCHED_IDLE, Nice: 19}, 0)
 }
 
-// stepBack puts this process, and so all that it starts, in the idle class on the given cores, and first in line when memory is short.
-func stepBack(cores *unix.CPUSet) error {
+// onIdleThread runs f on a thread in the idle class, which ends with it. What f starts is born in that class.
+func onIdleThread(f func() error) error {
+	ended := make(chan error)
+	go func() {
+		runtime.LockOSThread()
+		err := makeIdle(0)
+		if err == nil {
+			err = f()
+		}
+		ended <- err
+	}()
+	return <-ended
+}
+
+// stepBack puts this process, and so all that it starts, on the given cores, first in line when memory is short, and if asked in the idle class.
+func stepBack(cores *unix.CPUSet, idle bool) error {
 	// A thread that is being started may have copied its parent's class already, so the list must stand twice.
 	for done, same := []int(nil), 0; same < 2; same++ {
 		for _, id := range threadsOf(os.Getpid()) {
 			if slices.Contains(done, id) {
 				continue
 			}
-			if err := errors.Join(makeIdle(id), unix.SchedSetaffinity(id, cores)); err != nil && !errors.Is(err, unix.ESRCH) {
+			err := unix.SchedSetaffinity(id, cores)
+			if err == nil && idle {
+				err = makeIdle(id)
+			}
+			if err != nil && !errors.Is(err, unix.ESRCH) {
 				return fmt.Errorf("entering the idle class on baseline's cores: %w", err)
 			}
 			done, same = append(done, id), 0
@@ -83,10 +102,4 @@ func (a *alarm) wait() bool {
 		_, _, errno := unix.RawSyscall(unix.SYS_READ, fd, uintptr(unsafe.Pointer(&rings)), unsafe.Sizeof(rings))
 		return errno == 0
 	}) == nil
-}
-
-func ownCore() int {
-	var core uint32
-	_, _, _ = unix.RawSyscall(unix.SYS_GETCPU, uintptr(unsafe.Pointer(&core)), 0, 0)
-	return int(core)
 }

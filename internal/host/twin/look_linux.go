@@ -3,8 +3,6 @@ package twin
 import (
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/base/owncpu"
 	"github.com/lanternfeed/ebb/internal/host/sched"
@@ -12,10 +10,9 @@ import (
 
 const (
 	// The sidecar looks every busyLook while the copy computes, every readyLook for readyFor after a job, and otherwise every idleLook.
-	// Looking more often, to freeze or move the copy when it is in baseline's way, harms more than it helps: see journal/a-twin-on-several-cores.md.
 	busyLook, readyLook, idleLook, readyFor = 4 * time.Millisecond, 8 * time.Millisecond, 100 * time.Millisecond, time.Second
-	// Under a shared quota it looks every quotaLook while the copy computes.
-	quotaLook = time.Millisecond
+	// It looks every closeLook while it steers the copy, or that computes under a shared quota.
+	closeLook = time.Millisecond
 	// What a look has found is good for freshFor.
 	freshFor = time.Millisecond
 	// Timed looks take at most one part in lookParts of a core, however many threads there are.
@@ -32,10 +29,10 @@ type glance struct {
 	computing bool
 	// took is what a look costs.
 	took time.Duration
-	// These are for the next interval.
-	waiting int
-	before  time.Duration
+	// unasked says that the copy had no reason to compute.
 	unasked bool
+	// spellFrom is baseline's core-time when the guard's spell began.
+	spellFrom time.Duration
 }
 
 // watched is a Twin as its gate sees it.
@@ -63,8 +60,8 @@ func (t *Twin) heldLocked(now mono.Time) Reason {
 	switch {
 	case t.misplaced != nil:
 		return Misplaced
-	case t.guard.held(now) != "":
-		return t.guard.held(now)
+	case t.guard.held() != "":
+		return t.guard.held()
 	case t.quota.limit > 0 && t.quota.allowance(now) == 0:
 		return Quota
 	case t.pace.Cores() > fullShare*float64(t.cores):
@@ -75,31 +72,55 @@ func (t *Twin) heldLocked(now mono.Time) Reason {
 
 // barredLocked reports whether the copy must stay frozen for more than a moment.
 func (t *Twin) barredLocked(now mono.Time) bool {
-	return !t.licensed || t.noticed || t.heldLocked(now) != "" || t.guard.pauses(now)
+	return !t.licensed || t.noticed || t.heldLocked(now) != "" || t.guard.resting
+}
+
+// waitsLocked reports whether it must for a moment, through which it keeps its calls.
+func (t *Twin) waitsLocked() bool { return t.quota.spent() || t.guard.off }
+
+// steersLocked reports whether the copy's threads are to be moved to free cores. That gains a tenth
+// for a prompt sidecar, and nothing for one that waits its turn: see journal/a-twin-on-several-cores.md.
+func (t *Twin) steersLocked() bool {
+	return t.prompt && t.affinity.Count() > 1 && len(t.calls) > 0 && t.copy != nil && !t.copy.frozen
 }
 
 // lookLocked reads both copies, and acts on what it finds.
 func (t *Twin) lookLocked(now mono.Time) {
-	took, couldRun := t.last.took, len(t.baseline.runnable) < t.cores && !t.quota.spent()
-	iv := t.measureLocked(now)
-	t.counts.Harm += iv.harm()
-	t.pace.Observe(now, t.baseline.used)
-	t.guard.observe(now, iv, t.pace.tail(t.cores))
+	was, couldRun := t.last, len(t.baseline.runnable) < t.cores && !t.waitsLocked()
+	t.last.at, t.last.sidecar = now, owncpu.Used()
+	t.baseline.readClocks()
+	t.baseline.readThreads(now)
+	if c := t.copy; c != nil {
+		used := c.readClocks()
+		t.guard.observeCopy(now, now.Sub(was.at), used, was.unasked, !c.listens)
+		if t.steersLocked() {
+			c.readThreads(now)
+			steer(c.runnable, t.baseline.runnable, t.affinity)
+		}
+		t.sight.Extra, t.last.computing = t.sight.Extra+used, used > 0
+		t.last.unasked = c.served && len(t.calls) == 0 && now.Sub(t.calledAt) >= spinAfter
+	}
+	if t.pace.Observe(now, t.baseline.used); now >= t.guard.spellEnds() {
+		t.guard.endSpell(now, t.baseline.used-was.spellFrom, t.baseline.readWaits(now), t.pace.tail(t.cores))
+		t.last.spellFrom = t.baseline.used
+	}
 	t.quota.observe(clocks{now, t.baseline.used, t.sight.Extra + t.last.sidecar})
 	if couldRun {
-		t.ageCallsLocked(iv.span)
+		t.ageCallsLocked(now.Sub(was.at))
 	}
 	// A look that was interrupted says nothing of what one costs.
-	t.last.took = min(mono.Now().Sub(now), took+took/8+time.Microsecond)
+	t.last.took = min(mono.Now().Sub(now), was.took+was.took/8+time.Microsecond)
 	t.actLocked(now)
 }
 
 // actLocked freezes or thaws the copy, says what the gate is to see, and sets the alarm for the next look.
 func (t *Twin) actLocked(now mono.Time) {
-	barred, spent := t.barredLocked(now), t.quota.spent()
+	barred, waits := t.barredLocked(now), t.waitsLocked()
 	t.sight.Baseline, t.sight.Calls = t.baseline.used, t.pace.Calls()
-	t.sight.Taken, t.sight.Usable = max(len(t.baseline.runnable), t.cores-t.slots), min(float64(t.slots), t.quota.cores(now))
-	if spent {
+	busy := len(t.baseline.runnable)
+	t.sight.Taken = max(busy, min(busy+t.guard.free, t.cores), t.cores-t.slots)
+	t.sight.Usable = min(float64(t.slots), t.quota.cores(now))
+	if waits {
 		t.sight.Taken = max(t.sight.Taken, t.cores)
 	}
 	if barred || t.copy == nil {
@@ -114,56 +135,18 @@ func (t *Twin) actLocked(now mono.Time) {
 		next = t.quota.period / 8
 	}
 	if c := t.copy; c != nil {
-		if (barred || spent) && !c.frozen {
+		if (barred || t.quota.spent()) && !c.frozen {
 			t.counts.Freezes++
 		}
-		switch c.setFrozen(barred || spent); {
-		case barred:
-		case t.quota.limit > 0 && (t.last.computing || len(t.calls) > 0):
-			next = quotaLook
+		switch c.setFrozen(barred || waits); {
+		case barred || t.guard.off:
+		case t.steersLocked() || t.quota.limit > 0 && (t.last.computing || len(t.calls) > 0):
+			next = closeLook
 		case t.last.computing || len(t.calls) > 0 || t.sight.Taken >= t.cores && now.Sub(t.workedAt) < readyFor:
 			next = busyLook
 		case now.Sub(t.workedAt) < readyFor:
 			next = readyLook
 		}
 	}
-	t.alarm.set(max(next, lookParts*t.last.took))
-}
-
-// measureLocked takes a new glance.
-func (t *Twin) measureLocked(now mono.Time) interval {
-	was := t.last
-	t.last = glance{at: now, sidecar: owncpu.Used()}
-	iv := interval{
-		span: now.Sub(was.at), baseline: t.baseline.readClocks(), sidecar: t.last.sidecar - was.sidecar,
-		unasked: was.unasked, before: was.before,
-	}
-	if c := t.copy; c != nil {
-		iv.copy, iv.loading = c.readClocks(), !c.listens
-		t.sight.Extra += iv.copy
-		t.last.computing = iv.copy > 0
-		t.last.unasked = c.served && len(t.calls) == 0 && now.Sub(t.calledAt) >= spinAfter
-	}
-	t.baseline.readThreads(now)
-	t.last.waiting = waiting(t.baseline.runnable, ownCore())
-	iv.waiting = [2]int{was.waiting, t.last.waiting}
-	iv.waited, iv.lost = t.baseline.readWaits(now, iv.baseline)
-	t.last.before = iv.copy + iv.sidecar
-	if was.waiting > 0 { // It has been counted.
-		t.last.before = 0
-	}
-	return iv
-}
-
-// waiting counts the runnable threads that share their core with another of them, or with the caller.
-func waiting(runnable []*thread, own int) (n int) {
-	var taken unix.CPUSet
-	taken.Set(own)
-	for _, t := range runnable {
-		if taken.IsSet(t.core) {
-			n++
-		}
-		taken.Set(t.core)
-	}
-	return n
+	t.alarm.set(max(min(next, t.guard.spellEnds().Sub(now)), lookParts*t.last.took))
 }

@@ -149,6 +149,16 @@ func (p place) check() error {
 	return fmt.Errorf("the twin's cgroup %v has weight %v against baseline's %v, so the idle class would not protect baseline: %s", own, weight, theirs, advice)
 }
 
+// inIdleCgroup reports whether the kernel takes all of the twin's cgroup for idle work, against baseline's.
+func (p place) inIdleCgroup() bool {
+	shared, seen := p.shared()
+	depth := 0
+	if seen {
+		depth = len(shared.path) + 1
+	}
+	return depth <= len(p.own.path) && p.own.at(depth).read("cpu.idle") == "1" && p.check() == nil
+}
+
 // inRoot reports whether what this process sees as the root is the machine's. Only there do autogroups count.
 func (p place) inRoot() bool {
 	top := p.own.at(0)

@@ -82,3 +82,21 @@ func TestTheQuotaThatCountsIsTheTightestThatBothAreUnder(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyACgroupThatIsIdleAgainstBaselinesLeavesTheSidecarPrompt(t *testing.T) {
+	for name, c := range map[string]struct {
+		root fstest.MapFS
+		want bool
+	}{
+		"an idle unit":         {machine("0::/s/a", "0::/s/b", "/s/a/cpu.weight 100", "/s/a/cpu.idle 1"), true},
+		"an idle container":    {machine("0::/", "0::/../model", "/cpu.weight 0", "/cpu.idle 1"), true},
+		"the least weight":     {machine("0::/s/a", "0::/s/b", "/s/a/cpu.weight 1", "/s/a/cpu.idle 0"), false},
+		"both in an idle one":  {machine("0::/s", "0::/s", "/s/cpu.weight 100", "/s/cpu.idle 1"), false},
+		"idle in a light one":  {machine("0::/t/a", "0::/s", "/t/cpu.weight 1", "/t/a/cpu.weight 100", "/t/a/cpu.idle 1"), false},
+		"idle, in another pod": {machine("0::/", "0::/../../pod/model", "/cpu.weight 0", "/cpu.idle 1"), false},
+	} {
+		if got := placeOf(c.root, baselinePID).inIdleCgroup(); got != c.want {
+			t.Errorf("%s: %t", name, got)
+		}
+	}
+}

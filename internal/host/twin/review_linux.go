@@ -18,11 +18,18 @@ const reviewEvery = 500 * time.Millisecond
 
 // keepReviewing says when the twin holds back, and why. It fails if baseline ends.
 func (t *Twin) keepReviewing(ctx context.Context) error {
-	var told Reason
+	var (
+		told     Reason
+		toldFree int
+	)
 	for {
 		t.mu.Lock()
 		held, misplaced := t.heldLocked(mono.Now()), t.misplaced
+		free, verdict := t.guard.free, t.guard.verdict
 		t.mu.Unlock()
+		if free > toldFree {
+			t.log.Warn("the twin keeps more cores free", "cores", free, "reason", verdict, "advice", advice[verdict])
+		}
 		switch held {
 		case told:
 		case "":
@@ -32,7 +39,7 @@ func (t *Twin) keepReviewing(ctx context.Context) error {
 		default:
 			t.log.Warn("the twin does no extra work", "reason", held, "advice", advice[held])
 		}
-		if told = held; !wait.Sleep(ctx, reviewEvery) {
+		if told, toldFree = held, free; !wait.Sleep(ctx, reviewEvery) {
 			return nil
 		}
 		if err := errors.Join(t.review(), t.checkPorts()); err != nil {
@@ -70,7 +77,7 @@ func (t *Twin) checkPorts() error {
 // review finds both copies' new processes, and checks the twin's place and quota.
 func (t *Twin) review() (err error) {
 	where := placeOf(os.DirFS("/"), t.cfg.Beside)
-	misplaced := where.check()
+	misplaced, idle := where.check(), where.inIdleCgroup()
 	var (
 		limit, period time.Duration
 		throttles     int64
@@ -99,7 +106,9 @@ func (t *Twin) review() (err error) {
 			t.quota.throttles = throttles
 		}
 		t.quota.count(throttles, t.sight.Extra)
-		t.misplaced = misplaced
+		if t.misplaced = misplaced; t.prompt && !idle { // There is no way back without privilege.
+			t.prompt, err = false, errors.Join(err, stepBack(&t.affinity, true))
+		}
 	})
 	return err
 }

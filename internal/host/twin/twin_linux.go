@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"math/rand/v2"
 	"net/url"
 	"os"
 	"os/exec"
@@ -41,15 +42,17 @@ type Twin struct {
 	calledAt, workedAt mono.Time
 	licensed, noticed  bool
 	misplaced          error
-	guard              guard
-	quota              quota
-	pace               Pace
-	last               glance
-	sight              sched.Sight
-	counts             Stats
+	// prompt says that the sidecar is in the normal class, in an idle cgroup. It then runs at once on any core that the copy has.
+	prompt bool
+	guard  guard
+	quota  quota
+	pace   Pace
+	last   glance
+	sight  sched.Sight
+	counts Stats
 }
 
-// New puts this whole process in the idle class, for good, and opens the gate. The copy is started by Run.
+// New puts this whole process in the idle class for good, unless its cgroup is idle, and opens the gate. The copy is started by Run.
 func New(cfg Config) (_ *Twin, err error) {
 	t := &Twin{cfg: cfg, log: cfg.Proxy.Gate.Logger, calls: map[*call]struct{}{}}
 	if _, err := exec.LookPath(cfg.Command[0]); err != nil {
@@ -65,13 +68,14 @@ func New(cfg Config) (_ *Twin, err error) {
 		return nil, fmt.Errorf("baseline's cores: %w", err)
 	}
 	t.cores = t.affinity.Count()
-	if _, cpus := placeOf(os.DirFS("/"), cfg.Beside).baseline.tightest(); cpus > 0 {
+	where := placeOf(os.DirFS("/"), cfg.Beside)
+	if _, cpus := where.baseline.tightest(); cpus > 0 {
 		t.cores = min(t.cores, int(math.Ceil(cpus)))
 	}
 	g := &cfg.Proxy.Gate
 	t.cores = min(t.cores, cmp.Or(g.Cores, t.cores))
 	t.slots = min(t.cores, cmp.Or(g.Slots, t.cores))
-	t.guard.cores, t.pace.at, t.last.at, t.last.sidecar = t.cores, mono.Now(), mono.Now(), owncpu.Used()
+	t.guard, t.pace.at, t.last.at, t.last.sidecar = newGuard(mono.Now(), t.cores, rand.Uint64()), mono.Now(), mono.Now(), owncpu.Used()
 	if t.alarm, err = newAlarm(); err != nil {
 		return nil, err
 	}
@@ -81,10 +85,11 @@ func New(cfg Config) (_ *Twin, err error) {
 	if t.proxy, err = proxy.New(cfg.Proxy); err != nil {
 		return nil, err
 	}
+	t.prompt = where.inIdleCgroup()
 	if err := errors.Join(t.checkPortFree(context.Background()), t.review()); err != nil {
 		return nil, errors.Join(err, t.Close())
 	}
-	if err := stepBack(&t.affinity); err != nil {
+	if err := stepBack(&t.affinity, !t.prompt); err != nil {
 		return nil, errors.Join(err, t.Close())
 	}
 	return t, nil
@@ -139,7 +144,10 @@ func (t *Twin) Ready() bool { return t.proxy.Ready() && t.Stats().Held == "" }
 
 // Reclaim freezes the copy until Resume.
 func (t *Twin) Reclaim() {
-	t.change(func() { t.noticed = true })
+	t.change(func() {
+		t.noticed = true
+		t.actLocked(mono.Now()) // before the look, which can wait
+	})
 	t.proxy.Reclaim()
 }
 
@@ -154,6 +162,7 @@ func (t *Twin) Stats() Stats {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	s := t.counts
+	s.With, s.Without, s.Free = t.guard.with, t.guard.without, t.guard.free
 	if s.Held = t.heldLocked(mono.Now()); t.copy != nil {
 		s.Copy, s.Frozen = t.copy.pid, t.copy.frozen
 	}
