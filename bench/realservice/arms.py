@@ -26,6 +26,10 @@ def heavy_only(fleet: Fleet) -> list[str]:
     return ["--hosts", fleet.address(*HOSTS)]
 
 
+def heavy_in_parts(fleet: Fleet) -> list[str]:
+    return [*heavy_only(fleet), "--split"]
+
+
 def deep_in_baselines_processes(fleet: Fleet) -> list[str]:
     return [*heavy_only(fleet), "--deep-hosts", fleet.address(*HOSTS)]
 
@@ -64,6 +68,7 @@ SET_UPS = {
         arms={
             "timeout": Arm(False, heavy_only, "0.9/0.3/0.9"),
             "ebb": Arm(True, heavy_only),
+            "ebb-split": Arm(True, heavy_in_parts),
         },
     ),
     # Baseline also waits for a side call, which leaves time. Replicas are scarce, and there is a second plan.

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"net/http"
+	"slices"
 	"strconv"
 
 	"github.com/lanternfeed/ebb"
@@ -13,6 +14,7 @@ import (
 type withEbb struct {
 	Feeds feeds `embed:""`
 	Deep  bool  `help:"Offer the deeper list too."`
+	Split bool  `help:"Let Ebb split the heavy model's candidates, as the plan in docs/sdk.md does."`
 }
 
 type turnKey struct{}
@@ -35,7 +37,16 @@ func (e *withEbb) Run(s *site) error {
 			if err != nil {
 				return nil, err
 			}
-			return e.Feeds.heavy(ctx, model, r.User, ids)
+			if !e.Split {
+				return e.Feeds.heavy(ctx, model, r.User, ids)
+			}
+			scores, err := ebb.Split(ctx, 4, func(ctx context.Context, part, parts int) ([][1]float64, error) {
+				return e.Feeds.score(ctx, model, r.User, ids[len(ids)*part/parts:len(ids)*(part+1)/parts])
+			})
+			if err != nil {
+				return nil, err
+			}
+			return best(ids, slices.Concat(scores...))
 		}}
 		if e.Deep {
 			plans["deep"] = func(ctx context.Context) ([]int, error) { return deep(ctx, retrieval, ranking, r.User) }

@@ -93,13 +93,23 @@ func deep(ctx context.Context, retrieval, ranking backend, user int) ([]int, err
 }
 
 func (f *feeds) heavy(ctx context.Context, model backend, user int, candidates []int) ([]int, error) {
+	scores, err := f.score(ctx, model, user, candidates)
+	if err != nil {
+		return nil, err
+	}
+	return best(candidates, scores)
+}
+
+func (f *feeds) score(ctx context.Context, model backend, user int, candidates []int) ([][1]float64, error) {
 	f.inModel.Add(1)
 	defer f.inModel.Add(-1)
 	var out struct{ Predictions struct{ Score [][1]float64 } }
-	if err := model.post(ctx, "/invocations", map[string]any{"inputs": map[string][]int{"user": {user}, "ids": candidates}}, &out); err != nil {
-		return nil, err
-	}
-	scores, order := out.Predictions.Score, make([]int, len(candidates))
+	err := model.post(ctx, "/invocations", map[string]any{"inputs": map[string][]int{"user": {user}, "ids": candidates}}, &out)
+	return out.Predictions.Score, err
+}
+
+func best(candidates []int, scores [][1]float64) ([]int, error) {
+	order := make([]int, len(candidates))
 	if len(scores) != len(candidates) || len(scores) < feedLength {
 		return nil, fmt.Errorf("%d scores for %d candidates", len(scores), len(candidates))
 	}
