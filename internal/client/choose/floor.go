@@ -71,7 +71,7 @@ func (d *Decision) noteFall(took time.Duration) {
 		}
 	}
 	was := math.Float64frombits(f.cut.Load())
-	if cut := max(fall, was-floorRelease, 0); cut != was {
+	if cut := max(was+max(fall-was, -floorRelease)*d.tail.weight, 0); cut != was {
 		f.cut.Store(math.Float64bits(cut))
 	}
 }
@@ -82,7 +82,7 @@ func (d *Decision) Wait(took time.Duration) time.Duration {
 	if fall == 0 {
 		return d.MaxWait
 	}
-	wait := max(time.Duration(float64(d.SafeCutoff)*(1-d.tail.trim)*(1-fall))-took, 1)
+	wait := max(time.Duration(float64(d.SafeCutoff)*(1-d.tail.trim)*(1-fall*d.tail.weight))-took, 1)
 	if d.MaxWait > 0 {
 		return min(wait, d.MaxWait)
 	}

@@ -59,6 +59,8 @@ type ownTail struct {
 	quickTrim float64
 	// excused is how many late plans in a row shorten no cutoff.
 	excused int32
+	// weight is how much one baseline counts as a sign of a fall, up to 1.
+	weight float64
 }
 
 // tailHistory outlasts renewals, as the slowest baselines do.
@@ -131,9 +133,9 @@ func PaceMargin(quantile func(q float64) time.Duration) float64 {
 	return paceSpreads*math.Sqrt(max(squares-mean*mean, 0)) - mean
 }
 
-func (p *pace) observe(sample float64) {
+func (p *pace) observe(sample, weight float64) {
 	mean := math.Float64frombits(p.mean.Load())
-	mean += (sample - mean) * paceGain
+	mean += (sample - mean) * paceGain * weight
 	p.mean.Store(math.Float64bits(mean))
 	if cut := math.Float64bits(max(0, 1-math.Exp(paceSlope*mean))); cut != p.cut.Load() {
 		p.cut.Store(cut)
@@ -189,11 +191,13 @@ func (t ownTails) renew(terms *Compiled) ownTails {
 
 func (h *tailHistory) renew(e *pb.EndpointTerms) *ownTail {
 	h.unlisted = 0
-	excused := int32(min(h.times.freshCount.Load()/excuseEach, mostExcused))
+	fresh := h.times.freshCount.Load()
+	excused := int32(min(fresh/excuseEach, mostExcused))
 	h.misses.add(-1 - excused)
 	h.times.sumUp()
 	h.quick.sumUp()
 	o := &ownTail{tailHistory: h, quickTrim: 1, excused: excused, median: time.Duration(e.MedianUs) * time.Microsecond, paceMargin: e.PaceMargin}
+	o.weight = 1 / min(max(float64(fresh)/thinClient, 1), mostBusier)
 	o.floor, o.unit = h.falls.level(), cmp.Or(time.Duration(e.FloorUs)*time.Microsecond, o.median)
 	safe := time.Duration(e.SafeCutoffUs) * time.Microsecond
 	o.safe = safe
@@ -235,7 +239,7 @@ func (d *Decision) BaselineTook(took time.Duration) (over [len(TailMarks)]bool, 
 		if d.watched {
 			margin += watchedPaceMargin
 		}
-		o.pace.observe(paceSample(took, o.median) + margin)
+		o.pace.observe(paceSample(took, o.median)+margin, o.weight)
 	}
 	for i, mark := range TailMarks {
 		over[i] = float64(took) > mark*float64(d.SafeCutoff)

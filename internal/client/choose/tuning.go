@@ -99,6 +99,10 @@ const (
 	// A dispatcher that watches for falls sees a small one better, so its clients act alone only on a deeper one.
 	watchedPaceMargin, watchedFloorBand = 0.25, 1.05
 
+	// All of that is for a client of thinClient requests between renewals, which must act on one or two. A busier one gives each
+	// less weight, down to one part in mostBusier. It sees a fall within as short a time, and takes far fewer chance runs for one.
+	thinClient, mostBusier = 20, 6
+
 	// mostMisses is the longest run of late plans that a client counts. Each renewal
 	// forgets one more than are excused, in case no plan fits the shorter cutoff.
 	mostMisses = 6
