@@ -40,8 +40,9 @@ func keyOf(m keyed) valueKey {
 
 type value struct {
 	slope, peerSlope, offset, unhinted float64
-	// doubt runs from 0 to 1, and buys holdout and exploration.
-	doubt float64
+	// doubt runs from 0 to 1, and buys holdout and exploration. Beside a wide dither, risk does instead.
+	doubt, risk float64
+	dither      float32
 }
 
 // offer takes e at once, and reports whether it withdrew a plan.
@@ -101,7 +102,8 @@ func valueOf(e *pb.Estimate) (v value, ok bool) {
 	if sum := e.A + e.B + e.C + e.Uplift + e.Low + e.High + e.HintsHold; math.IsNaN(sum) || math.IsInf(sum, 0) {
 		return v, false
 	}
-	return value{slope: e.A, peerSlope: e.C, offset: e.B, unhinted: uplift.Unhinted(e), doubt: uplift.Doubt(e)}, true
+	doubt := uplift.Doubt(e)
+	return value{e.A, e.C, e.B, uplift.Unhinted(e), doubt, uplift.Risk(e, holdoutUnsure), choose.DitherFor(doubt)}, true
 }
 
 // terms returns a plan's worth in a segment. Explore and Ceiling are upper bounds, for the market to lower.
@@ -109,8 +111,11 @@ func (v *values) terms(key valueKey, hinted, mayDither bool, typicalHint float64
 	worth, ok := v.adopted[key]
 	if !ok {
 		if worth = (value{slope: 0.5, peerSlope: 0.5, unhinted: priorUnhinted}); !hinted {
-			worth.doubt = 1
+			worth.doubt, worth.risk, worth.dither = 1, 1, choose.MostDither
 		}
+	}
+	if mayDither {
+		worth.doubt = worth.risk
 	}
 	t := &pb.ValueTerms{
 		Slope: worth.slope, PeerSlope: worth.peerSlope, TypicalHint: typicalHint,
@@ -119,7 +124,7 @@ func (v *values) terms(key valueKey, hinted, mayDither bool, typicalHint float64
 		Explore: exploreSure + (exploreUnsure-exploreSure)*worth.doubt,
 	}
 	if mayDither {
-		t.Dither = choose.DitherFor(worth.doubt)
+		t.Dither = worth.dither
 	}
 	if v.withdrawn[key] != nil {
 		t.Ceiling = 0
@@ -131,5 +136,5 @@ func (v *values) terms(key valueKey, hinted, mayDither bool, typicalHint float64
 func (v *values) restore(segment string, p *pb.PlanTerms, t *pb.ValueTerms) {
 	key := keyFor(segment, p.Name, p.Version)
 	doubt := min(max((t.Holdout-holdoutSure)/(holdoutUnsure-holdoutSure), 0), 1)
-	v.adopted[key] = value{t.Slope, t.PeerSlope, t.Offset, t.Unhinted, doubt}
+	v.adopted[key] = value{t.Slope, t.PeerSlope, t.Offset, t.Unhinted, doubt, doubt, t.Dither}
 }

@@ -109,7 +109,7 @@ func (a Audience) price(random *rand.Rand, version string, estimates *pb.Estimat
 		s.Name, t.Segments = strconv.Itoa(i), append(t.Segments, s)
 		for _, e := range estimates.Estimates {
 			if e.Segment == s.Name && e.Version == version && !uplift.TooEarly(e) {
-				s.Plans[0] = worth(uplift.Unhinted(e), uplift.Doubt(e))
+				s.Plans[0] = worth(uplift.Unhinted(e), uplift.Doubt(e), uplift.Risk(e, choose.MostHeldOut))
 			}
 		}
 	}

@@ -86,13 +86,13 @@ func PlainTerms(plans int, doubt float64) *pb.Terms {
 			Name: strconv.Itoa(i), Mode: pb.PlanMode_PLAN_MODE_LIVE, Users: 1, Finish: sure, Served: sure,
 			Stages: []*pb.StageTerms{{Pool: "pool", CostMs: 1}},
 		})
-		t.Segments[0].Plans = append(t.Segments[0].Plans, worth(1, doubt))
+		t.Segments[0].Plans = append(t.Segments[0].Plans, worth(1, doubt, doubt))
 	}
 	return t
 }
 
-func worth(value, doubt float64) *pb.ValueTerms {
-	return &pb.ValueTerms{Unhinted: value, Ceiling: 1, Holdout: 0.02 + (choose.MostHeldOut-0.02)*doubt, Explore: 0.009, Dither: choose.DitherFor(doubt)}
+func worth(value, doubt, risk float64) *pb.ValueTerms {
+	return &pb.ValueTerms{Unhinted: value, Ceiling: 1, Holdout: 0.02 + (choose.MostHeldOut-0.02)*risk, Explore: 0.009, Dither: choose.DitherFor(doubt)}
 }
 
 const servedPerSecond = 8000
