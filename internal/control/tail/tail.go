@@ -121,7 +121,7 @@ func (t *Tail) measure(now mono.Time, elapsed time.Duration) {
 	}
 	calm, _ := t.calmest(now, newest)
 	calm.P99 = min(calm.P99, scale(newest.P99, presentShare))
-	t.byChance = t.underByChance(calm.P99, min(scale(newest.P99, presentShare), latest.P99), window.Count())
+	t.byChance = t.underByChance(calm.P99, latest.P99, window.Count())
 	t.calm = min(calm.P99, latest.P99)
 	fall := min(fallBand*float64(latest.body)/float64(min(calm.body, newest.body)), 1)
 	t.Low = Shape{

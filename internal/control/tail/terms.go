@@ -43,7 +43,7 @@ func (t *Tail) Terms(name string, e config.Endpoint, busy float64) *pb.EndpointT
 // InCell is the cutoff of a cell, which only ever shortens the leader's. It leaves sudden falls to the dispatcher's watch.
 // Before there are Samples it goes by the requests so far, since the leader's may come from much slower zones.
 func (t *Tail) InCell(busy float64) time.Duration {
-	p99 := min(afterUnseenFall(scale(t.calm, 1+t.byChance), busy), scale(t.Present.P99, cellShare))
+	p99 := min(afterUnseenFall(scale(t.calm, 1+t.byChance), busy), scale(t.Present.P99, cellShare*(1+t.byChance)))
 	if t.Low.P99 == 0 {
 		var first meter.Sketch
 		first.Merge(&t.open.baseline)
