@@ -144,10 +144,11 @@ func (c *Cell) tellBatchCosts() {
 		}
 		costs[h.Pool] = max(costs[h.Pool], int64(h.batching.fixed))
 	}
-	if maps.EqualFunc(costs, c.batchCosts.GetFixedNs(), func(a, b int64) bool { return float64(max(a, b)) < batchCostChange*float64(min(a, b)) }) {
+	dear, changed := c.dearCalls()
+	if !changed && maps.EqualFunc(costs, c.batchCosts.GetFixedNs(), func(a, b int64) bool { return float64(max(a, b)) < batchCostChange*float64(min(a, b)) }) {
 		return
 	}
-	c.batchCosts = &pb.BatchCosts{FixedNs: costs}
+	c.batchCosts = &pb.BatchCosts{FixedNs: costs, Dear: dear}
 	for _, client := range c.clients {
 		c.tell(client, &pb.ToClient{BatchCosts: c.batchCosts})
 	}

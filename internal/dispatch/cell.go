@@ -78,6 +78,7 @@ type Cell struct {
 	harms       []*harm
 	// batchCosts is what clients were last told.
 	batchCosts *pb.BatchCosts
+	shapedAt   mono.Time
 
 	feedAt, checkAt, shyAt mono.Time
 	pause                  pause

@@ -58,6 +58,9 @@ func (o *Order) parts(now mono.Time, most int, stages []choose.Stage) int {
 	if o.Aim != 0 {
 		left = min(left, o.Aim.Sub(now))
 	}
+	if n, dear := o.fewestParts(left, most, stages); dear {
+		return n
+	}
 	each := scale(left, partShare)
 	if lone {
 		each = max(each, min(scale(left, lonePartShare), amplePart))

@@ -1422,11 +1422,12 @@ func (x *ToClient) GetCongestionNs() int64 {
 	return 0
 }
 
-// BatchCosts lists the pools whose servers run calls in batches.
+// BatchCosts says where each part of a split has a cost of its own.
 type BatchCosts struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// By pool: what a batch takes, however little is in it.
 	FixedNs       map[string]int64 `protobuf:"bytes,1,rep,name=fixed_ns,json=fixedNs,proto3" json:"fixed_ns,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Dear          []*DearCall      `protobuf:"bytes,2,rep,name=dear,proto3" json:"dear,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1468,6 +1469,92 @@ func (x *BatchCosts) GetFixedNs() map[string]int64 {
 	return nil
 }
 
+func (x *BatchCosts) GetDear() []*DearCall {
+	if x != nil {
+		return x.Dear
+	}
+	return nil
+}
+
+// DearCall is a stage whose every call takes a replica a long time, however little is in it.
+type DearCall struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Plan  string                 `protobuf:"bytes,1,opt,name=plan,proto3" json:"plan,omitempty"`
+	Stage string                 `protobuf:"bytes,2,opt,name=stage,proto3" json:"stage,omitempty"`
+	// Most calls are answered within the first, plus the second for each unit of size.
+	FixedNs   int64 `protobuf:"varint,3,opt,name=fixed_ns,json=fixedNs,proto3" json:"fixed_ns,omitempty"`
+	PerUnitNs int64 `protobuf:"varint,4,opt,name=per_unit_ns,json=perUnitNs,proto3" json:"per_unit_ns,omitempty"`
+	// How many calls its pool can run at once.
+	Cores         uint32 `protobuf:"varint,5,opt,name=cores,proto3" json:"cores,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DearCall) Reset() {
+	*x = DearCall{}
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DearCall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DearCall) ProtoMessage() {}
+
+func (x *DearCall) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DearCall.ProtoReflect.Descriptor instead.
+func (*DearCall) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_dispatch_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *DearCall) GetPlan() string {
+	if x != nil {
+		return x.Plan
+	}
+	return ""
+}
+
+func (x *DearCall) GetStage() string {
+	if x != nil {
+		return x.Stage
+	}
+	return ""
+}
+
+func (x *DearCall) GetFixedNs() int64 {
+	if x != nil {
+		return x.FixedNs
+	}
+	return 0
+}
+
+func (x *DearCall) GetPerUnitNs() int64 {
+	if x != nil {
+		return x.PerUnitNs
+	}
+	return 0
+}
+
+func (x *DearCall) GetCores() uint32 {
+	if x != nil {
+		return x.Cores
+	}
+	return 0
+}
+
 // ToGate holds any of its fields.
 type ToGate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1488,7 +1575,7 @@ type ToGate struct {
 
 func (x *ToGate) Reset() {
 	*x = ToGate{}
-	mi := &file_ebb_v1_dispatch_proto_msgTypes[12]
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1500,7 +1587,7 @@ func (x *ToGate) String() string {
 func (*ToGate) ProtoMessage() {}
 
 func (x *ToGate) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_dispatch_proto_msgTypes[12]
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1513,7 +1600,7 @@ func (x *ToGate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ToGate.ProtoReflect.Descriptor instead.
 func (*ToGate) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_dispatch_proto_rawDescGZIP(), []int{12}
+	return file_ebb_v1_dispatch_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ToGate) GetJob() *Job {
@@ -1605,7 +1692,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_ebb_v1_dispatch_proto_msgTypes[13]
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1617,7 +1704,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_dispatch_proto_msgTypes[13]
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1630,7 +1717,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_dispatch_proto_rawDescGZIP(), []int{13}
+	return file_ebb_v1_dispatch_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Job) GetId() uint64 {
@@ -1854,7 +1941,7 @@ type FromGate struct {
 
 func (x *FromGate) Reset() {
 	*x = FromGate{}
-	mi := &file_ebb_v1_dispatch_proto_msgTypes[14]
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1866,7 +1953,7 @@ func (x *FromGate) String() string {
 func (*FromGate) ProtoMessage() {}
 
 func (x *FromGate) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_dispatch_proto_msgTypes[14]
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1879,7 +1966,7 @@ func (x *FromGate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FromGate.ProtoReflect.Descriptor instead.
 func (*FromGate) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_dispatch_proto_rawDescGZIP(), []int{14}
+	return file_ebb_v1_dispatch_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FromGate) GetClock() int64 {
@@ -2085,7 +2172,7 @@ type Unfinished struct {
 
 func (x *Unfinished) Reset() {
 	*x = Unfinished{}
-	mi := &file_ebb_v1_dispatch_proto_msgTypes[15]
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2097,7 +2184,7 @@ func (x *Unfinished) String() string {
 func (*Unfinished) ProtoMessage() {}
 
 func (x *Unfinished) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_dispatch_proto_msgTypes[15]
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2110,7 +2197,7 @@ func (x *Unfinished) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unfinished.ProtoReflect.Descriptor instead.
 func (*Unfinished) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_dispatch_proto_rawDescGZIP(), []int{15}
+	return file_ebb_v1_dispatch_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Unfinished) GetPlan() string {
@@ -2158,7 +2245,7 @@ type Batching struct {
 
 func (x *Batching) Reset() {
 	*x = Batching{}
-	mi := &file_ebb_v1_dispatch_proto_msgTypes[16]
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2170,7 +2257,7 @@ func (x *Batching) String() string {
 func (*Batching) ProtoMessage() {}
 
 func (x *Batching) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_dispatch_proto_msgTypes[16]
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2183,7 +2270,7 @@ func (x *Batching) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batching.ProtoReflect.Descriptor instead.
 func (*Batching) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_dispatch_proto_rawDescGZIP(), []int{16}
+	return file_ebb_v1_dispatch_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Batching) GetSize() uint32 {
@@ -2226,7 +2313,7 @@ type Slice struct {
 
 func (x *Slice) Reset() {
 	*x = Slice{}
-	mi := &file_ebb_v1_dispatch_proto_msgTypes[17]
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2238,7 +2325,7 @@ func (x *Slice) String() string {
 func (*Slice) ProtoMessage() {}
 
 func (x *Slice) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_dispatch_proto_msgTypes[17]
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2251,7 +2338,7 @@ func (x *Slice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slice.ProtoReflect.Descriptor instead.
 func (*Slice) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_dispatch_proto_rawDescGZIP(), []int{17}
+	return file_ebb_v1_dispatch_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Slice) GetCap() string {
@@ -2403,13 +2490,20 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\x04zone\x18\x1e \x01(\tR\x04zone\x12\x14\n" +
 	"\x05hosts\x18( \x03(\tR\x05hosts\x12\x1b\n" +
 	"\tqueued_ns\x18) \x01(\x03R\bqueuedNs\x12#\n" +
-	"\rcongestion_ns\x18F \x01(\x03R\fcongestionNsJ\x04\b\v\x10\f\"\x84\x01\n" +
+	"\rcongestion_ns\x18F \x01(\x03R\fcongestionNsJ\x04\b\v\x10\f\"\xaa\x01\n" +
 	"\n" +
 	"BatchCosts\x12:\n" +
-	"\bfixed_ns\x18\x01 \x03(\v2\x1f.ebb.v1.BatchCosts.FixedNsEntryR\afixedNs\x1a:\n" +
+	"\bfixed_ns\x18\x01 \x03(\v2\x1f.ebb.v1.BatchCosts.FixedNsEntryR\afixedNs\x12$\n" +
+	"\x04dear\x18\x02 \x03(\v2\x10.ebb.v1.DearCallR\x04dear\x1a:\n" +
 	"\fFixedNsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xb5\x01\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x85\x01\n" +
+	"\bDearCall\x12\x12\n" +
+	"\x04plan\x18\x01 \x01(\tR\x04plan\x12\x14\n" +
+	"\x05stage\x18\x02 \x01(\tR\x05stage\x12\x19\n" +
+	"\bfixed_ns\x18\x03 \x01(\x03R\afixedNs\x12\x1e\n" +
+	"\vper_unit_ns\x18\x04 \x01(\x03R\tperUnitNs\x12\x14\n" +
+	"\x05cores\x18\x05 \x01(\rR\x05cores\"\xb5\x01\n" +
 	"\x06ToGate\x12\x1d\n" +
 	"\x03job\x18\x01 \x01(\v2\v.ebb.v1.JobR\x03job\x12\x16\n" +
 	"\x06cancel\x18\x02 \x01(\x04R\x06cancel\x12\x14\n" +
@@ -2528,7 +2622,7 @@ func file_ebb_v1_dispatch_proto_rawDescGZIP() []byte {
 }
 
 var file_ebb_v1_dispatch_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_ebb_v1_dispatch_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_ebb_v1_dispatch_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_ebb_v1_dispatch_proto_goTypes = []any{
 	(Verdict)(0),          // 0: ebb.v1.Verdict
 	(Intake)(0),           // 1: ebb.v1.Intake
@@ -2545,49 +2639,51 @@ var file_ebb_v1_dispatch_proto_goTypes = []any{
 	(*Carry)(nil),         // 12: ebb.v1.Carry
 	(*ToClient)(nil),      // 13: ebb.v1.ToClient
 	(*BatchCosts)(nil),    // 14: ebb.v1.BatchCosts
-	(*ToGate)(nil),        // 15: ebb.v1.ToGate
-	(*Job)(nil),           // 16: ebb.v1.Job
-	(*FromGate)(nil),      // 17: ebb.v1.FromGate
-	(*Unfinished)(nil),    // 18: ebb.v1.Unfinished
-	(*Batching)(nil),      // 19: ebb.v1.Batching
-	(*Slice)(nil),         // 20: ebb.v1.Slice
-	nil,                   // 21: ebb.v1.Order.VersionsEntry
-	nil,                   // 22: ebb.v1.BatchCosts.FixedNsEntry
-	nil,                   // 23: ebb.v1.Job.VersionsEntry
-	(*ClientReport)(nil),  // 24: ebb.v1.ClientReport
-	(*CellTerms)(nil),     // 25: ebb.v1.CellTerms
+	(*DearCall)(nil),      // 15: ebb.v1.DearCall
+	(*ToGate)(nil),        // 16: ebb.v1.ToGate
+	(*Job)(nil),           // 17: ebb.v1.Job
+	(*FromGate)(nil),      // 18: ebb.v1.FromGate
+	(*Unfinished)(nil),    // 19: ebb.v1.Unfinished
+	(*Batching)(nil),      // 20: ebb.v1.Batching
+	(*Slice)(nil),         // 21: ebb.v1.Slice
+	nil,                   // 22: ebb.v1.Order.VersionsEntry
+	nil,                   // 23: ebb.v1.BatchCosts.FixedNsEntry
+	nil,                   // 24: ebb.v1.Job.VersionsEntry
+	(*ClientReport)(nil),  // 25: ebb.v1.ClientReport
+	(*CellTerms)(nil),     // 26: ebb.v1.CellTerms
 }
 var file_ebb_v1_dispatch_proto_depIdxs = []int32{
 	6,  // 0: ebb.v1.FromClient.order:type_name -> ebb.v1.Order
 	9,  // 1: ebb.v1.FromClient.part:type_name -> ebb.v1.Part
-	24, // 2: ebb.v1.FromClient.report:type_name -> ebb.v1.ClientReport
+	25, // 2: ebb.v1.FromClient.report:type_name -> ebb.v1.ClientReport
 	5,  // 3: ebb.v1.FromClient.reads:type_name -> ebb.v1.StoreReads
 	11, // 4: ebb.v1.FromClient.relayed:type_name -> ebb.v1.CallGrant
 	7,  // 5: ebb.v1.Order.stages:type_name -> ebb.v1.OrderStage
-	21, // 6: ebb.v1.Order.versions:type_name -> ebb.v1.Order.VersionsEntry
+	22, // 6: ebb.v1.Order.versions:type_name -> ebb.v1.Order.VersionsEntry
 	8,  // 7: ebb.v1.OrderStage.draws:type_name -> ebb.v1.Draw
 	10, // 8: ebb.v1.Part.steps:type_name -> ebb.v1.Step
 	12, // 9: ebb.v1.Step.carries:type_name -> ebb.v1.Carry
 	0,  // 10: ebb.v1.ToClient.verdict:type_name -> ebb.v1.Verdict
-	25, // 11: ebb.v1.ToClient.terms:type_name -> ebb.v1.CellTerms
+	26, // 11: ebb.v1.ToClient.terms:type_name -> ebb.v1.CellTerms
 	11, // 12: ebb.v1.ToClient.grant:type_name -> ebb.v1.CallGrant
 	14, // 13: ebb.v1.ToClient.batch_costs:type_name -> ebb.v1.BatchCosts
-	22, // 14: ebb.v1.BatchCosts.fixed_ns:type_name -> ebb.v1.BatchCosts.FixedNsEntry
-	16, // 15: ebb.v1.ToGate.job:type_name -> ebb.v1.Job
-	11, // 16: ebb.v1.ToGate.granted:type_name -> ebb.v1.CallGrant
-	8,  // 17: ebb.v1.Job.draws:type_name -> ebb.v1.Draw
-	12, // 18: ebb.v1.Job.carries:type_name -> ebb.v1.Carry
-	23, // 19: ebb.v1.Job.versions:type_name -> ebb.v1.Job.VersionsEntry
-	1,  // 20: ebb.v1.FromGate.intake:type_name -> ebb.v1.Intake
-	2,  // 21: ebb.v1.FromGate.news:type_name -> ebb.v1.JobNews
-	20, // 22: ebb.v1.FromGate.slices:type_name -> ebb.v1.Slice
-	19, // 23: ebb.v1.FromGate.batching:type_name -> ebb.v1.Batching
-	18, // 24: ebb.v1.FromGate.unfinished:type_name -> ebb.v1.Unfinished
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	23, // 14: ebb.v1.BatchCosts.fixed_ns:type_name -> ebb.v1.BatchCosts.FixedNsEntry
+	15, // 15: ebb.v1.BatchCosts.dear:type_name -> ebb.v1.DearCall
+	17, // 16: ebb.v1.ToGate.job:type_name -> ebb.v1.Job
+	11, // 17: ebb.v1.ToGate.granted:type_name -> ebb.v1.CallGrant
+	8,  // 18: ebb.v1.Job.draws:type_name -> ebb.v1.Draw
+	12, // 19: ebb.v1.Job.carries:type_name -> ebb.v1.Carry
+	24, // 20: ebb.v1.Job.versions:type_name -> ebb.v1.Job.VersionsEntry
+	1,  // 21: ebb.v1.FromGate.intake:type_name -> ebb.v1.Intake
+	2,  // 22: ebb.v1.FromGate.news:type_name -> ebb.v1.JobNews
+	21, // 23: ebb.v1.FromGate.slices:type_name -> ebb.v1.Slice
+	20, // 24: ebb.v1.FromGate.batching:type_name -> ebb.v1.Batching
+	19, // 25: ebb.v1.FromGate.unfinished:type_name -> ebb.v1.Unfinished
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_dispatch_proto_init() }
@@ -2603,7 +2699,7 @@ func file_ebb_v1_dispatch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ebb_v1_dispatch_proto_rawDesc), len(file_ebb_v1_dispatch_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
