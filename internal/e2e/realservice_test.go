@@ -48,7 +48,7 @@ plans:
 // line is a fixed time and one for each unit of size, in milliseconds.
 type line struct{ fixed, perUnit float64 }
 
-var retrievalTakes, rankingTakes, heavyTakes = line{0.5, 0.7}, line{0.7, 1.6}, line{2.8, 5}
+var retrievalTakes, rankingTakes, heavyTakes = line{0.35, 0.8}, line{0.7, 1.5}, line{2.9, 8.4}
 
 func (l line) of(size, luck float64) time.Duration { return ms((l.fixed + l.perUnit*size) * luck) }
 

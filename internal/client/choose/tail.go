@@ -102,6 +102,8 @@ func (d *Decision) Ended(ending Reason, held time.Duration) {
 		d.tail.misses.add(1)
 	case ending == Enhanced || ending == Dark:
 		d.tail.misses.add(-mostMisses)
+	case ending == Refused && d.tail.excused > 0: // In a busy client a run then shows that most replies are held in vain.
+		d.tail.misses.add(-1)
 	}
 }
 

@@ -239,6 +239,6 @@ func estimate(cell Cell, r reading) *ebbv1.Estimate {
 		A: (mean[0] + mean[2]) / 2, B: mean[1], C: (mean[0] - mean[2]) / 2,
 		Uplift: uplift, Low: uplift - margin, High: uplift + margin, MeanHint: typical[0],
 		HintsHold: r.hintsHold, WindowSeconds: (used.To - used.From).Seconds(),
-		Treated: used.Treated, Delivered: used.Delivered, Untreated: used.Untreated, Unproven: !r.helps,
+		Treated: used.Treated, Delivered: used.Delivered, Untreated: used.Untreated, Unproven: !(r.gain > gainSigmas), GainSigmas: float32(r.gain),
 	}
 }

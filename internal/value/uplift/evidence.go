@@ -101,8 +101,14 @@ func (e *evidence) uneven() bool { return math.Abs(e.Tilt) > runningUnevenSigmas
 const gainSigmas = 3
 
 // helps reports whether the records alone, with no prior, show a gain. usual is as for [belief.update].
-func (e *evidence) helps(usual float64) bool {
-	return e.readable() && e.Effect[1] > gainSigmas*math.Sqrt(max(e.variance(), usual)*e.Weight)
+func (e *evidence) helps(usual float64) bool { return e.gain(usual) > gainSigmas }
+
+// gain is in standard errors, and zero for a loss.
+func (e *evidence) gain(usual float64) float64 {
+	if !e.readable() || !(e.Effect[1] > 0) {
+		return 0
+	}
+	return e.Effect[1] / math.Sqrt(max(e.variance(), usual)*e.Weight)
 }
 
 // proven is the squared effect less what luck could give, over the variance of a record. It is 0 if there are hints.

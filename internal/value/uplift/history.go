@@ -78,9 +78,9 @@ type reading struct {
 	cov       matrix
 	since     evidence
 	hintsHold float64
-	uneven    bool // In all of the history, or since that change.
-	helps     bool // By the records since that change alone.
-	stale     bool // Some of those came from a backup, and the others show no gain.
+	uneven    bool    // In all of the history, or since that change.
+	gain      float64 // By the records since that change alone, in standard errors.
+	stale     bool    // Some of those came from a backup, and the others show no gain.
 }
 
 // read forgets by looking for changes. A steady cell keeps a week of evidence and a changed one
@@ -123,7 +123,7 @@ func (h history) read(largestHint, kindred float64, restored time.Duration) read
 		first = best
 	}
 
-	r := reading{since: since[best], uneven: since[0].uneven() || since[best].uneven(), helps: since[best].helps(s.outcome)}
+	r := reading{since: since[best], uneven: since[0].uneven() || since[best].uneven(), gain: since[best].gain(s.outcome)}
 	if restored > 0 && h[best].From <= restored {
 		later := slices.IndexFunc(h, func(e evidence) bool { return e.From > restored })
 		r.stale = later < 0 || !since[later].helps(s.outcome)

@@ -38,9 +38,8 @@ func Doubt(e *ebbv1.Estimate) (doubt float64) {
 // Risk is Doubt for where the dither leaves every close choice to chance, and so makes its own controls. A holdout then has only
 // to show whether the plan helps at all. So baseline gets requests in proportion to its chance of being the better, up to most.
 func Risk(e *ebbv1.Estimate, most float64) float64 {
-	margin := marginOf(e)
-	if e.MeanHint != 0 || !(margin > 0) {
+	if e.MeanHint != 0 || !(e.GainSigmas > 0) {
 		return Doubt(e)
 	}
-	return min(math.Erfc(z95*e.Uplift/margin/math.Sqrt2)/2/most, Doubt(e))
+	return min(math.Erfc(float64(e.GainSigmas)/math.Sqrt2)/2/most, Doubt(e))
 }

@@ -944,7 +944,9 @@ type Estimate struct {
 	// The estimate shows a loss that outcomes which are still on their way may explain.
 	Premature bool `protobuf:"varint,24,opt,name=premature,proto3" json:"premature,omitempty"`
 	// Harm to the replies that were served is proven, and has not ended. The uplift at mean_hint may be a gain all the same.
-	HarmsServed   bool `protobuf:"varint,25,opt,name=harms_served,json=harmsServed,proto3" json:"harms_served,omitempty"`
+	HarmsServed bool `protobuf:"varint,25,opt,name=harms_served,json=harmsServed,proto3" json:"harms_served,omitempty"`
+	// By how many standard errors the records alone, with no prior, show a gain. It is zero where they show a loss, or nothing.
+	GainSigmas    float32 `protobuf:"fixed32,30,opt,name=gain_sigmas,json=gainSigmas,proto3" json:"gain_sigmas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1138,6 +1140,13 @@ func (x *Estimate) GetHarmsServed() bool {
 		return x.HarmsServed
 	}
 	return false
+}
+
+func (x *Estimate) GetGainSigmas() float32 {
+	if x != nil {
+		return x.GainSigmas
+	}
+	return 0
 }
 
 type ScanRequest struct {
@@ -2364,7 +2373,7 @@ const file_ebb_v1_ledger_proto_rawDesc = "" +
 	"guardrails\x12,\n" +
 	"\x06models\x18\v \x03(\v2\x14.ebb.v1.FeatureModelR\x06models\x12'\n" +
 	"\x0fshares_controls\x18\x0f \x01(\bR\x0esharesControls\x12(\n" +
-	"\x10doubts_old_gains\x18\x10 \x01(\bR\x0edoubtsOldGains\"\x83\x05\n" +
+	"\x10doubts_old_gains\x18\x10 \x01(\bR\x0edoubtsOldGains\"\xa4\x05\n" +
 	"\bEstimate\x12\x18\n" +
 	"\asegment\x18\x01 \x01(\tR\asegment\x12\x12\n" +
 	"\x04plan\x18\x02 \x01(\tR\x04plan\x12\x18\n" +
@@ -2390,7 +2399,9 @@ const file_ebb_v1_ledger_proto_rawDesc = "" +
 	"\fharms_anyway\x18\x16 \x01(\bR\vharmsAnyway\x12#\n" +
 	"\rharm_unproven\x18\x17 \x01(\bR\fharmUnproven\x12\x1c\n" +
 	"\tpremature\x18\x18 \x01(\bR\tpremature\x12!\n" +
-	"\fharms_served\x18\x19 \x01(\bR\vharmsServedJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"\xad\x01\n" +
+	"\fharms_served\x18\x19 \x01(\bR\vharmsServed\x12\x1f\n" +
+	"\vgain_sigmas\x18\x1e \x01(\x02R\n" +
+	"gainSigmasJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"\xad\x01\n" +
 	"\vScanRequest\x12\x16\n" +
 	"\x06merged\x18\x01 \x01(\bR\x06merged\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\x12\x14\n" +

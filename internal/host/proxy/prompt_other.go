@@ -1,0 +1,6 @@
+//go:build !linux
+
+package proxy
+
+// WakePromptly does something only on Linux.
+func WakePromptly() {}
