@@ -16,6 +16,9 @@ func (c *Cell) pick(s *site, p *part) (best *Host, again mono.Time) {
 	if !eager && c.now < s.readyAt {
 		return nil, s.readyAt
 	}
+	if c.awaitsSiblings(s, p) {
+		return nil, Never
+	}
 	hosts, size, first := c.hostsFor(s, p), p.size(), 0
 	if len(hosts) > fewHosts {
 		first = s.turn

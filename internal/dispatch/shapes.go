@@ -58,3 +58,22 @@ func alikeCalls(a, b *pb.DearCall) bool {
 	near := func(x, y int64) bool { return float64(max(x, y)) <= shapeChange*float64(min(x, y)) }
 	return a.Plan == b.Plan && a.Stage == b.Stage && near(int64(a.Cores), int64(b.Cores)) && near(a.FixedNs, b.FixedNs) && near(a.FixedNs+a.PerUnitNs, b.FixedNs+b.PerUnitNs)
 }
+
+// awaitsSiblings reports whether a plan's first part should not start yet, because a few hosts could not end all of its dear parts in time.
+// It would keep a replica from a plan that needs only one.
+func (c *Cell) awaitsSiblings(s *site, p *part) bool {
+	e := p.costAt(s)
+	if p.order.begun || p.order.tests || p.Share >= 1 || len(s.hosts) > fewHosts || !e.of.dear() {
+		return false
+	}
+	var room int
+	for _, h := range s.hosts {
+		if h.using && h.batching.size > 0 {
+			return false
+		} else if h.using {
+			left := p.finishBy.Sub(c.now) - h.wait(c.now) - h.trip
+			room += max(h.slots, 1) * int(max(left, 0)/max(scale(e.least, h.paceAt(c.now)), 1))
+		}
+	}
+	return float64(room)*p.Share < whole
+}
