@@ -245,11 +245,11 @@ func TestAModelOfTheRealService(t *testing.T) {
 	slowtest.Sweep(t)
 	t.Parallel()
 	for name, m := range map[string]ranker{
-		"tight":   {replicas: 2},
-		"split":   {replicas: 2, splits: true},
-		"roomy":   {replicas: 1, sideCall: 20 * time.Millisecond, deep: true},
-		"falling": {replicas: 2, fallsTo: 0.7},
-		"halving": {replicas: 2, fallsTo: 0.5},
+		"tight":   {replicas: 2, leastGain: 0.065},
+		"split":   {replicas: 2, splits: true, leastGain: 0.115},
+		"roomy":   {replicas: 1, sideCall: 20 * time.Millisecond, deep: true, leastGain: 0.22},
+		"falling": {replicas: 2, fallsTo: 0.7, leastGain: 0.025},
+		"halving": {replicas: 2, fallsTo: 0.5, leastGain: 0.02},
 	} {
 		bubble.Run(t, name, m.check)
 	}

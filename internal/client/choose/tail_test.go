@@ -98,3 +98,37 @@ func TestASlowClientOnAnotherShardDoesNotStopThisOne(t *testing.T) {
 		}
 	}
 }
+
+// Each second is a renewal. The times are as spread as the real service's.
+func TestABusyClientSeesAFallAsSoonAndImaginesFewer(t *testing.T) {
+	follow := func(perSecond int) (usual, fallen float64) {
+		c := newTailClient()
+		c.terms.Endpoints[0].MedianUs, c.terms.Endpoints[0].PaceMargin = 25_000, 0.14
+		serve := func(pace float64) float64 {
+			in := request(2, 0, 0)
+			in.Size = math.Exp(0.65 * c.random.NormFloat64())
+			d := c.Decide(begin, &in, c.random.Uint64())
+			d.BaselineTook(time.Duration(pace * (8 + 17*in.Size) * float64(ms)))
+			return 1 - d.tail.cut(0, 0)
+		}
+		const rounds, seconds = 20, 10
+		for range rounds {
+			for second := range 1 + seconds { // The first is for the end of the last fall.
+				for range perSecond {
+					usual += serve(1) * float64(min(second, 1)) / float64(rounds*seconds*perSecond)
+				}
+				c.renew()
+			}
+			for range perSecond/4 - 1 {
+				serve(0.6)
+			}
+			fallen += serve(0.6) / rounds
+		}
+		return usual, fallen
+	}
+	thinUsual, thinFallen := follow(20)
+	usual, fallen := follow(120)
+	if 1-usual > (1-thinUsual)/2 || fallen > 0.6*1.1 {
+		t.Errorf("the cutoff is usually %.3f, and %.3f a quarter second into a fall to 0.6. A thin client's is %.3f and %.3f.", usual, fallen, thinUsual, thinFallen)
+	}
+}
