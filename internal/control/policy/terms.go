@@ -62,7 +62,7 @@ func (b *Brain) draft(now mono.Time) *pb.Terms {
 		t.Plans = append(t.Plans, terms)
 	}
 	b.writeKinds(t)
-	t.Endpoints = b.cutoffs()
+	t.Endpoints, t.Features = b.cutoffs(), b.featureTerms()
 	for _, name := range b.traffic.segmentNames(b.cfg.Segments, b.values.withdrawn.segments(b.plans)) {
 		s := &pb.SegmentTerms{Name: name, Bar: named(b.out.Terms.GetSegments(), name).GetBar()}
 		if b.cfg.MaxCoverage(name) == 0 {
@@ -70,12 +70,12 @@ func (b *Brain) draft(now mono.Time) *pb.Terms {
 		}
 		seen := b.traffic.segments[spelling.Key(name)]
 		for _, p := range b.plans {
-			s.Plans = append(s.Plans, b.values.terms(keyFor(name, p.Name, p.Version), seen != nil && seen.hinted, seen.dithersWidely(now), seen.typicalHint(p.Name)))
+			s.Plans = append(s.Plans, b.values.terms(keyFor(name, p.Name, p.Version), seen != nil && seen.hinted, seen.dithersWidely(now), len(t.Features) > 0, seen.typicalHint(p.Name)))
 		}
 		t.Segments = append(t.Segments, s)
 	}
 	b.values.withdrawn.bind(t)
-	t.Features, t.SharesControls = b.featureTerms(), b.values.latest.GetSharesControls()
+	t.SharesControls = b.values.latest.GetSharesControls()
 	return t
 }
 

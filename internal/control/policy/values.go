@@ -107,14 +107,14 @@ func valueOf(e *pb.Estimate) (v value, ok bool) {
 }
 
 // terms returns a plan's worth in a segment. Explore and Ceiling are upper bounds, for the market to lower.
-func (v *values) terms(key valueKey, hinted, mayDither bool, typicalHint float64) *pb.ValueTerms {
+func (v *values) terms(key valueKey, hinted, mayDither, featured bool, typicalHint float64) *pb.ValueTerms {
 	worth, ok := v.adopted[key]
 	if !ok {
 		if worth = (value{slope: 0.5, peerSlope: 0.5, unhinted: priorUnhinted}); !hinted {
 			worth.doubt, worth.risk, worth.dither = 1, 1, choose.MostDither
 		}
 	}
-	if mayDither {
+	if mayDither && !featured { // Features are learned from the holdout, also where they make the choice clear.
 		worth.doubt = worth.risk
 	}
 	t := &pb.ValueTerms{

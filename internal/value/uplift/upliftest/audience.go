@@ -109,7 +109,11 @@ func (a Audience) price(random *rand.Rand, version string, estimates *pb.Estimat
 		s.Name, t.Segments = strconv.Itoa(i), append(t.Segments, s)
 		for _, e := range estimates.Estimates {
 			if e.Segment == s.Name && e.Version == version && !uplift.TooEarly(e) {
-				s.Plans[0] = worth(uplift.Unhinted(e), uplift.Doubt(e), uplift.Risk(e, choose.MostHeldOut))
+				risk := uplift.Doubt(e)
+				if len(sample[0].Features) == 0 {
+					risk = uplift.Risk(e, choose.MostHeldOut)
+				}
+				s.Plans[0] = worth(uplift.Unhinted(e), uplift.Doubt(e), risk)
 			}
 		}
 	}
