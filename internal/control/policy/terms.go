@@ -63,6 +63,7 @@ func (b *Brain) draft(now mono.Time) *pb.Terms {
 	}
 	b.writeKinds(t)
 	t.Endpoints, t.Features = b.cutoffs(), b.featureTerms()
+	featured := len(t.Features) > 0 && choosesAmong(b.out.Terms)
 	for _, name := range b.traffic.segmentNames(b.cfg.Segments, b.values.withdrawn.segments(b.plans)) {
 		s := &pb.SegmentTerms{Name: name, Bar: named(b.out.Terms.GetSegments(), name).GetBar()}
 		if b.cfg.MaxCoverage(name) == 0 {
@@ -70,7 +71,7 @@ func (b *Brain) draft(now mono.Time) *pb.Terms {
 		}
 		seen := b.traffic.segments[spelling.Key(name)]
 		for _, p := range b.plans {
-			s.Plans = append(s.Plans, b.values.terms(keyFor(name, p.Name, p.Version), seen != nil && seen.hinted, seen.dithersWidely(now), len(t.Features) > 0, seen.typicalHint(p.Name)))
+			s.Plans = append(s.Plans, b.values.terms(keyFor(name, p.Name, p.Version), seen != nil && seen.hinted, seen.dithersWidely(now), featured, seen.typicalHint(p.Name)))
 		}
 		t.Segments = append(t.Segments, s)
 	}

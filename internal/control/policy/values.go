@@ -132,6 +132,14 @@ func (v *values) terms(key valueKey, hinted, mayDither, featured bool, typicalHi
 	return t
 }
 
+// choosesAmong reports whether terms turn some requests away, or have several plans for them. Only then do features decide anything.
+func choosesAmong(t *pb.Terms) bool {
+	priced := func(p *pb.PoolTerms) bool { return p.Price > 0 || p.Sharded }
+	return len(t.GetPlans()) != 1 || t.Plans[0].Toll > 0 || len(t.Zones) > 0 || slices.ContainsFunc(t.Pools, priced) ||
+		slices.ContainsFunc(t.Caps, func(c *pb.CapTerms) bool { return c.Price > 0 }) ||
+		slices.ContainsFunc(t.Segments, func(s *pb.SegmentTerms) bool { return s.Bar > 0 })
+}
+
 // restore is the inverse of terms.
 func (v *values) restore(segment string, p *pb.PlanTerms, t *pb.ValueTerms) {
 	key := keyFor(segment, p.Name, p.Version)

@@ -110,7 +110,7 @@ func (a Audience) price(random *rand.Rand, version string, estimates *pb.Estimat
 		for _, e := range estimates.Estimates {
 			if e.Segment == s.Name && e.Version == version && !uplift.TooEarly(e) {
 				risk := uplift.Doubt(e)
-				if len(sample[0].Features) == 0 {
+				if len(sample[0].Features) == 0 || a.Capacity >= 1 { // As the leader does.
 					risk = uplift.Risk(e, choose.MostHeldOut)
 				}
 				s.Plans[0] = worth(uplift.Unhinted(e), uplift.Doubt(e), risk)
