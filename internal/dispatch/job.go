@@ -2,7 +2,6 @@ package dispatch
 
 import (
 	"slices"
-	"time"
 
 	"github.com/lanternfeed/ebb/internal/wire/lanewire"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -18,14 +17,13 @@ func (c *Cell) bind(p *part, h *Host) {
 		return
 	}
 	h.lastJob++
-	j := &job{id: h.lastJob, part: p, host: h, cost: p.costAt(h.site), size: p.size(), sentAt: c.now}
+	j := &job{id: h.lastJob, part: p, host: h, cost: p.costAt(h.site), size: p.size(), sentAt: c.now, finishBy: p.finishBy}
 	p.copies, h.jobs, h.sentAt = append(p.copies, j), append(h.jobs, j), c.now
 	p.sent++
 	if h.batching.size > 0 {
 		h.enterBatch(c.now, j)
 	}
 	h.add(c.now, j)
-	h.site.use(c.now, scale(j.cost.mean, h.paceAt(c.now))+h.batching.fixed/time.Duration(max(h.batching.size, 1)))
 
 	// A replica runs its jobs as they come, which keeps the quick requests quick, but a rescue first.
 	rank := o.rank

@@ -21,7 +21,9 @@ type order struct {
 	id     uint64
 	trip   time.Duration // to the client and back
 	cutoff mono.Time
-	stages []stage
+	// hurried is by how much the client has since shortened that.
+	hurried time.Duration
+	stages  []stage
 
 	priority float64   // value per millisecond of CPU
 	rank     mono.Time // its jobs' place in a gate's queue
@@ -116,14 +118,14 @@ func (c *Cell) take(client *Client, id uint64, m *pb.Order) {
 			}
 		}
 	}
-	// What a plan does before its first call would be wasted if that call were turned away.
-	o.begun = o.begun || !gated(m.Stages[0])
+	// What a plan does before its first call would be wasted if that call were turned away, and so would its place at a store.
+	o.begun = o.begun || !gated(m.Stages[0]) || slices.ContainsFunc(o.stages, func(st stage) bool { return st.store != nil })
 	o.wakeAt, o.weight, client.orders[id] = min(o.cutoff, o.switchAt, o.vouchAt), weight, o
 	heap.Push(&c.orders, o)
 }
 
 // cutShort is how much sooner than its client asked an order must end. A stop is confirmed once the dispatcher's lease has run out.
-func (o *order) cutShort() time.Duration { return mono.Time(o.Cutoff).Sub(o.cutoff) }
+func (o *order) cutShort() time.Duration { return mono.Time(o.Cutoff).Sub(o.cutoff) - o.hurried }
 
 // wake does what is due for an order.
 func (c *Cell) wake(o *order) {
@@ -164,10 +166,14 @@ func (c *Cell) rest(o *order) {
 
 // begin puts the rest of an order's parts ahead of plans that have not begun.
 func (o *order) begin() {
-	if o.begun {
-		return
+	if !o.begun {
+		o.begun = true
+		o.requeue()
 	}
-	o.begun = true
+}
+
+// requeue follows a change to the order's place in queues.
+func (o *order) requeue() {
 	for _, p := range o.parts {
 		if s := p.queuedAt; s != nil {
 			p.dequeue()

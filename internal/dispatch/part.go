@@ -42,13 +42,14 @@ type part struct {
 
 // job is a step on a host.
 type job struct {
-	id     uint64
-	part   *part
-	host   *Host
-	cost   estimate
-	size   int
-	sentAt mono.Time
-	stuck  bool
+	id   uint64
+	part *part
+	host *Host
+	cost estimate
+	size int
+	// Its gate may start it until finishBy.
+	sentAt, finishBy mono.Time
+	stuck            bool
 	// granted is set while its client may still hand the call back.
 	granted *pb.Job
 	// joins is set if it shares a batch with the job before it, and so takes no core of its own.
@@ -204,7 +205,7 @@ func (c *Cell) startStep(p *part) {
 	to, own, or := l.own, l.own.supply(c.now), l.or.supply(c.now)
 	switch {
 	case or.hosts == 0:
-	case own.hosts == 0 || o.Stages[n].OrIsCheaper || own.intake != pb.Intake_INTAKE_ALL && !o.begun:
+	case own.hosts == 0 || o.Stages[n].OrIsCheaper || l.spilled || own.intake != pb.Intake_INTAKE_ALL && !o.begun:
 		to, own = l.or, or
 	case or.canRescue() && !own.opportunistic:
 		p.rescueAt = p.finishBy.Add(-scale(p.orCost.mean, or.pace) - or.trip - scale(rescueMargin, max(own.busy-calmBusy, 0)) - rescueSlack)
@@ -228,16 +229,13 @@ func (c *Cell) startStep(p *part) {
 		k.share += (p.Share - k.share) * shareGain
 	}
 	usual := window(o.Stages[n].CostNs)
-	p.startBy = min(p.lastStart(to, own).Add(-startMargin), c.now.Add(max(Patience(usual), own.fullBatch(usual))))
+	p.startBy = min(p.lastStart(to, own).Add(-startMargin), c.now.Add(max(Patience(usual, own.spare), own.fullBatch(usual))))
 	to.insert(p)
 	c.feed(to)
 	if c.shed(to); !o.over {
 		c.attend(p)
 	}
 }
-
-// Patience is the longest that a plan waits for its first core in a full pool, given that stage's usual cost.
-func Patience(usual time.Duration) time.Duration { return max(scale(usual, leadWait), leastLeadWait) }
 
 // attend does what is due for a part, and has its order woken for the rest.
 func (c *Cell) attend(p *part) {
@@ -269,28 +267,35 @@ func (c *Cell) attend(p *part) {
 }
 
 // waitOn lets a part that is out of patience wait for as long as it could still finish, unless its site is full.
-// Where cores are seldom idle, a long queue serves no more plans, and only holds their replies.
 // Nor does one wait on that would be rescued, since that would take a replica from another plan.
 func (c *Cell) waitOn(p *part) {
 	s := p.queuedAt
-	if sum := s.supply(c.now); sum.hosts > 0 && p.rescueAt == Never && !s.full(c.now, sum) {
+	if sum := s.supply(c.now); sum.hosts > 0 && p.rescueAt == Never && !sum.full() {
 		p.startBy = p.lastStart(s, sum).Add(-startMargin)
 	}
 }
 
 // spill sends a plan that would be refused to a replica of its stage's other pool, if one is ready and no other work waits for it.
-// A plan in several parts stays, since the rest of them would go to the head of the queue that was too long.
+// The stage's other parts follow, since they would otherwise go to the head of the queue that was too long.
 func (c *Cell) spill(p *part) (sent bool) {
-	or := p.leg().or
-	if p.Share < 1 || len(p.order.parts) != 1 || !or.hasReplicas() || len(or.queue) > 0 || p.queuedAt == or {
+	l, or := p.leg(), p.leg().or
+	if !or.hasReplicas() || len(or.queue) > 0 || p.queuedAt == or {
 		return false
 	}
 	h, _ := c.pick(or, p)
 	if h == nil {
 		return false
 	}
-	p.rescueAt = Never
+	l.spilled = true
+	for _, other := range p.order.parts {
+		if other.leg() == l && other.queuedAt != nil {
+			other.dequeue()
+			or.insert(other)
+			other.rescueAt = Never
+		}
+	}
 	c.bind(p, h)
+	c.feed(or)
 	return true
 }
 

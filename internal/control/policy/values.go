@@ -40,8 +40,9 @@ func keyOf(m keyed) valueKey {
 
 type value struct {
 	slope, peerSlope, offset, unhinted float64
-	// doubt runs from 0 to 1, and buys holdout and exploration.
-	doubt float64
+	// doubt runs from 0 to 1, and buys holdout and exploration. Beside a wide dither, risk does instead.
+	doubt, risk float64
+	dither      float32
 }
 
 // offer takes e at once, and reports whether it withdrew a plan.
@@ -101,16 +102,20 @@ func valueOf(e *pb.Estimate) (v value, ok bool) {
 	if sum := e.A + e.B + e.C + e.Uplift + e.Low + e.High + e.HintsHold; math.IsNaN(sum) || math.IsInf(sum, 0) {
 		return v, false
 	}
-	return value{slope: e.A, peerSlope: e.C, offset: e.B, unhinted: uplift.Unhinted(e), doubt: uplift.Doubt(e)}, true
+	doubt := uplift.Doubt(e)
+	return value{e.A, e.C, e.B, uplift.Unhinted(e), doubt, uplift.Risk(e, holdoutUnsure), choose.DitherFor(doubt)}, true
 }
 
 // terms returns a plan's worth in a segment. Explore and Ceiling are upper bounds, for the market to lower.
-func (v *values) terms(key valueKey, hinted, mayDither bool, typicalHint float64) *pb.ValueTerms {
+func (v *values) terms(key valueKey, hinted, mayDither, featured bool, typicalHint float64) *pb.ValueTerms {
 	worth, ok := v.adopted[key]
 	if !ok {
 		if worth = (value{slope: 0.5, peerSlope: 0.5, unhinted: priorUnhinted}); !hinted {
-			worth.doubt = 1
+			worth.doubt, worth.risk, worth.dither = 1, 1, choose.MostDither
 		}
+	}
+	if mayDither && !featured { // Features are learned from the holdout, also where they make the choice clear.
+		worth.doubt = worth.risk
 	}
 	t := &pb.ValueTerms{
 		Slope: worth.slope, PeerSlope: worth.peerSlope, TypicalHint: typicalHint,
@@ -119,7 +124,7 @@ func (v *values) terms(key valueKey, hinted, mayDither bool, typicalHint float64
 		Explore: exploreSure + (exploreUnsure-exploreSure)*worth.doubt,
 	}
 	if mayDither {
-		t.Dither = choose.DitherFor(worth.doubt)
+		t.Dither = worth.dither
 	}
 	if v.withdrawn[key] != nil {
 		t.Ceiling = 0
@@ -127,9 +132,17 @@ func (v *values) terms(key valueKey, hinted, mayDither bool, typicalHint float64
 	return t
 }
 
+// choosesAmong reports whether terms turn some requests away, or have several plans for them. Only then do features decide anything.
+func choosesAmong(t *pb.Terms) bool {
+	priced := func(p *pb.PoolTerms) bool { return p.Price > 0 || p.Sharded }
+	return len(t.GetPlans()) != 1 || t.Plans[0].Toll > 0 || len(t.Zones) > 0 || slices.ContainsFunc(t.Pools, priced) ||
+		slices.ContainsFunc(t.Caps, func(c *pb.CapTerms) bool { return c.Price > 0 }) ||
+		slices.ContainsFunc(t.Segments, func(s *pb.SegmentTerms) bool { return s.Bar > 0 })
+}
+
 // restore is the inverse of terms.
 func (v *values) restore(segment string, p *pb.PlanTerms, t *pb.ValueTerms) {
 	key := keyFor(segment, p.Name, p.Version)
 	doubt := min(max((t.Holdout-holdoutSure)/(holdoutUnsure-holdoutSure), 0), 1)
-	v.adopted[key] = value{t.Slope, t.PeerSlope, t.Offset, t.Unhinted, doubt}
+	v.adopted[key] = value{t.Slope, t.PeerSlope, t.Offset, t.Unhinted, doubt, doubt, t.Dither}
 }
