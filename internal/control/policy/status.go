@@ -34,7 +34,7 @@ func (b *Brain) Status(now mono.Time) *pb.PolicyStatus {
 		s.Endpoints = append(s.Endpoints, &pb.EndpointStatus{
 			Name: name, BaselineP50Ms: millis(t.Present.P50), BaselineP99Ms: millis(t.Present.P99),
 			CutoffMs:       float64(named(b.out.Terms.GetEndpoints(), name).GetCutoffUs()) / 1e3,
-			AddedWaitP50Ms: millis(t.Wait.Quantile(0.5)), AddedWaitP99Ms: millis(t.Wait.Quantile(0.99)), Promise: b.trial.Promise(name),
+			AddedWaitP50Ms: millis(t.Wait.Quantile(0.5)), AddedWaitP99Ms: millis(t.Wait.Quantile(0.99)), Promise: b.promise(name),
 		})
 	}
 	for _, p := range b.pools {
@@ -107,6 +107,10 @@ func (b *Brain) planStatus(i int, recent *recentEndings) *pb.PlanStatus {
 		Name: p.Name, Version: p.Version, Mode: p.Mode, Users: p.Users,
 		CpuHours: p.total.used / 3600, WastedCpuHours: p.total.wasted() / 3600, Cost: p.money, EnhancedReplies: p.enhancedReplies(),
 		Troubles: b.traffic.troubles.of(p.Name, recent.requests),
+	}
+	withdrawn, _ := b.values.withdrawn.list([]*plan{p})
+	for _, w := range withdrawn {
+		s.WithdrawnFrom = append(s.WithdrawnFrom, w.Segment)
 	}
 	for reason := range choose.Reasons {
 		if reason.Attempted() || reason == choose.StoreBusy {

@@ -5,6 +5,7 @@ package statusview
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/failure"
@@ -18,6 +19,7 @@ type Tone string
 const (
 	Good Tone = "good"
 	Idle Tone = "idle"
+	Warn Tone = "warn"
 	Bad  Tone = "bad"
 )
 
@@ -45,7 +47,10 @@ func New(s *pb.ClusterStatus) View {
 		Cluster: fmt.Sprintf("Leader %s (epoch %d). Relays %d, clients %d, gates %d. Next tick in %.0f s.",
 			s.GetLeader(), s.GetEpoch(), s.GetRelays(), s.GetClients(), s.GetGates(), p.GetNextTickS()),
 	}
-	for _, t := range []Table{services(s), promises(p), latency(p), endpoints(p), plans(p), resources(p), zones(s), zonePools(p), stores(p), caps(p), endings(p)} {
+	if first := &v.Notes[0]; first.Tone == Good && slices.ContainsFunc(v.Notes, func(n Note) bool { return n.Tone == Warn || n.Tone == Bad }) {
+		first.Tone = Warn
+	}
+	for _, t := range []Table{services(s), promises(p), endpoints(p), plans(p), resources(p), zones(s), zonePools(p), stores(p), caps(p), endings(p)} {
 		if len(t.Rows) > 0 {
 			v.Tables = append(v.Tables, t)
 		}
@@ -63,8 +68,8 @@ func headline(s *pb.ClusterStatus) Note {
 	case p.GetRequestsPerS() == 0:
 		return Note{Idle, "Idle: no client reports any request."}
 	default:
-		return Note{Good, fmt.Sprintf("Running: %s of %.0f requests/s are enhanced, and %s of extra CPU is wasted.",
-			Percent(p.GetCoverage()), p.GetRequestsPerS(), Percent(p.GetWastedShare()))}
+		return Note{Good, fmt.Sprintf("Running: %s of %.0f requests/s are enhanced, and %s of extra CPU is wasted.%s",
+			Percent(p.GetCoverage()), p.GetRequestsPerS(), Percent(p.GetWastedShare()), standings(p))}
 	}
 }
 
@@ -75,9 +80,12 @@ func warnings(s *pb.ClusterStatus) (notes []Note) {
 	if n := s.GetUnstoppedGates(); n > 0 {
 		notes = append(notes, Note{Bad, fmt.Sprintf("Gates that still run extra work, or have yet to answer: %d. `ebb stop --wait` names them.", n)})
 	}
+	notes = append(notes, brokenPromises(s.GetPolicy())...)
 	if limit := s.GetControls().GetLimit(); limit < 1 {
 		notes = append(notes, Note{Idle, fmt.Sprintf("Limited to %s of spare capacity. `ebb limit 100%%` lifts the limit.", Percent(limit))})
 	}
+	notes = append(notes, withdrawals(s.GetPolicy())...)
+	notes = append(notes, refusals(s.GetPolicy())...)
 	notes = append(notes, scopes(s)...)
 	notes = append(notes, cuts(s.GetPolicy())...)
 	for _, r := range s.GetPolicy().GetResources() {

@@ -48,3 +48,27 @@ func TestAMissingDispatcherIsNotedByItsShareOfThePlansChosen(t *testing.T) {
 		}
 	}
 }
+
+func TestNamesAndErrorsCannotSteerATerminal(t *testing.T) {
+	const bad = "a\x1b[2J\t\nb"
+	why := &pb.Explanation{
+		Plan: bad, Constraints: []*pb.Constraint{{Kind: bad, Name: bad, Detail: bad, Remedy: bad}},
+		Shortfall: &pb.Shortfall{Pool: bad, WhatIfs: []*pb.WhatIf{{Change: bad}}},
+	}
+	view := New(&pb.ClusterStatus{Policy: &pb.PolicyStatus{
+		Plans:     []*pb.PlanStatus{{Name: bad, WithdrawnFrom: []string{bad}}},
+		Endpoints: []*pb.EndpointStatus{{Name: bad, Promise: &pb.PromiseStatus{Standing: pb.PromiseStanding_PROMISE_STANDING_BROKEN}}},
+	}})
+	if text := fmt.Sprint(Verdict(why), WhatIfs(why), Constraints(why), view); strings.ContainsAny(text, "\x1b\t\n") || !strings.Contains(text, `a\x1b[2J`) {
+		t.Errorf("the text is %q", text)
+	}
+}
+
+func TestTheHeadlineSumsUpThePromise(t *testing.T) {
+	kept := &pb.EndpointStatus{Promise: &pb.PromiseStatus{Standing: pb.PromiseStanding_PROMISE_STANDING_KEPT}}
+	for want, endpoints := range map[string][]*pb.EndpointStatus{"wasted.": nil, "promise is kept.": {kept, kept}, "is not yet known on 1, kept on 2.": {kept, {}, kept}} {
+		if got := headline(&pb.ClusterStatus{Policy: &pb.PolicyStatus{Plans: []*pb.PlanStatus{{}}, RequestsPerS: 1, Endpoints: endpoints}}); !strings.HasSuffix(got.Text, want) {
+			t.Errorf("the headline is %q, and should end in %q", got.Text, want)
+		}
+	}
+}
