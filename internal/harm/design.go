@@ -34,11 +34,11 @@ func (t *Trial) design(now *Phase) Phase {
 		} else {
 			from += (test.tiredFrom - from) * min(t.tired/mostTired, 1)
 		}
-		if t.broke || settles < from || settles < settlesMost*doubt {
+		if t.broke || settles < from || settles < settlesMost*doubt && t.hold.forLatency == 1 {
 			continue
 		}
 		p.Length, p.Off = int64(test.length), test.off
-		if p.Length == 1 && t.worst.size > gross/2 && doubt > 0.5 {
+		if p.Length == 1 && t.worst.size > gross/2 && doubt > 0.5 && (t.hold.near || t.hold.forLatency == 1) {
 			p.Off = grossOff
 		}
 		if !t.cfg.Breaker && doubt < gentleUnder {

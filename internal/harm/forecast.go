@@ -8,6 +8,14 @@ import (
 // odds has a number for each size of effect of each exposure.
 type odds [][len(sizes)]float64
 
+func (all odds) scale(by float64) {
+	for i := range all {
+		for k := range sizes {
+			all[i][k] *= by
+		}
+	}
+}
+
 // A forecast predicts a signal from its past, with no harm and under each hypothesis.
 // It is only a model. A poor one costs power and tests, and never brings a wrong verdict.
 type forecast interface {

@@ -49,7 +49,7 @@ func (t *Trial) seekHold(tossed arm) {
 		h.forLatency = 1
 	case tossed != allOn || dose < firstLevel/2:
 	case excess > 1:
-		h.forLatency, h.near = min(h.forLatency, max(dose/excess, firstLevel)), true
+		h.forLatency, h.near = min(h.forLatency, max(dose/min(excess, farRung), firstLevel)), true
 	case h.near && feared:
 		h.forLatency = min(max(h.forLatency, dose*nearRung), 1)
 	default:

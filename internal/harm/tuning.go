@@ -86,6 +86,8 @@ const (
 	lastingFrom = 0.5
 	// Gross trouble that ends while the breaker is open raises the chance by clearedStake.
 	clearedStake = 0.6
+	// A rise has passed once it is under the share passedAt of itself, and the odds are then multiplied by passedOdds.
+	passedAt, passedOdds = 0.3, 0.1
 	// Harm is expected to begin unannounced once in onset, and to pass in passes.
 	onset, passes = 2500.0 * second, 100.0 * second
 	// Symptoms count in full while there is no more than one in each symptomEvery, after the first mostSymptoms.

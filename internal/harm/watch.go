@@ -7,6 +7,8 @@ type watch struct {
 	seen float64
 	// usual is the level of the last half minute, and known the highest that has lately been told of.
 	usual, known float64
+	// risen is the size of the last rise, until that has passed.
+	risen float64
 	// Each view is the level over one of viewSpans, with its usual distance from usual.
 	views [len(viewSpans)]struct{ level, spread float64 }
 	// latest has the last few levels whatever the dose, for the breaker. The newest is first.
@@ -30,13 +32,22 @@ func (w *watch) observe(level, scale, sigmas float64) (rise float64, view int) {
 		}
 		if bar := min(max(sigmas*1.25*v.spread, 0.8*harmful), 2*gross); rise == 0 && above > bar && v.level > w.known+bar/2 {
 			rise, view = max(above, 0.8*(w.views[0].level-w.usual)), i
-			w.known = max(v.level, w.views[0].level)
+			w.known, w.risen = max(v.level, w.views[0].level), rise
 		}
 		v.spread += max(1/300.0, 1/(w.seen+25)) * (min(math.Abs(above), 3*v.spread+0.005) - v.spread)
 	}
 	w.usual += max(1/150.0, 1/w.seen) * clip(level-w.usual, 4*scale)
 	w.known = max(w.known+(w.usual-w.known)/100, min(w.known, w.views[1].level)) // A rise is not told of again while it lasts.
 	return rise, view
+}
+
+// passed reports, once for each rise, that the level is back to usual although the plans still run.
+func (w *watch) passed() bool {
+	if w.risen == 0 || w.views[0].level-w.usual > passedAt*w.risen {
+		return false
+	}
+	w.risen = 0
+	return true
 }
 
 func (w *watch) note(level float64) {
