@@ -68,13 +68,15 @@ func (p *plan) grow(pace float64, doubted bool) {
 	switch {
 	case p.Rest > 0:
 		p.Rest--
+	case p.Strikes == 0 && p.settles > 0 && pace < 0:
+		p.Level = max(p.Level*(1+pace/startTakes), min(p.Level, firstLevel))
 	case doubted || p.unheard > second:
 	case p.Level < 1.25*p.Harmful:
 		p.Level += p.Harmful / p.Climb
 	case p.Strikes > 0:
 		p.Level *= math.Exp2(4 / p.Climb)
 	default:
-		p.Level += pace / startTakes
+		p.Level += max(pace, 0) / startTakes
 	}
 	if p.Level >= 1 {
 		p.Cut = Cut{Plan: p.Plan, Version: p.Version, Level: 1}

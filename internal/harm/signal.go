@@ -113,7 +113,7 @@ func (s *signal) observe(w *work) (rise float64, slow bool) {
 	scale := s.forecast.noticeable(0)
 	if !s.now.paused {
 		s.watch.note(s.now.level)
-		s.trend.add(w.done, s.now.level)
+		s.trend.add(w.done, s.now.level, scale)
 	}
 	if s.watch.trouble() == 0 { // Trouble would pass for noise, in which nothing can be tested.
 		s.forecast.learn(s.now, w.exposures, effects)

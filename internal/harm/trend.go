@@ -1,15 +1,17 @@
 package harm
 
-// A trend fits a line to a level, by the work that each slice had. It paces new plans, and convicts nothing.
+// A trend is the slope of a level against the work that each slice had. It paces new plans, and convicts nothing.
 // A queue that has begun to show is near its limit, and much more work could be added before that was beyond chance.
-type trend struct{ slices, work, level, xx, xy float64 }
+type trend struct{ seen, work, level, xx, xy float64 }
 
-func (t *trend) add(work, level float64) {
+// add compares a slice with the last second or so. A drift then teaches it little, and the coin much.
+func (t *trend) add(work, level, noise float64) {
 	const keep = 1 - 1/trendMemory
-	t.slices = keep*t.slices + 1
-	dx := work - t.work
-	t.work, t.level = t.work+dx/t.slices, t.level+(level-t.level)/t.slices
-	t.xx, t.xy = keep*t.xx+dx*(work-t.work), keep*t.xy+dx*(level-t.level)
+	t.seen++
+	dx, dy, gain := work-t.work, level-t.level, max(1/t.seen, 1.0/second)
+	if t.work, t.level = t.work+gain*dx, t.level+gain*dy; t.seen > 1 {
+		t.xx, t.xy = keep*t.xx+dx*dx, keep*t.xy+dx*clip(dy, 4*noise)
+	}
 }
 
 // effect is what some work adds. The less that is known, the nearer it is to nothing.
@@ -18,20 +20,16 @@ func (t *trend) effect(work, noise float64) float64 {
 	return work * ratio(t.xy, t.xx+doubt*doubt)
 }
 
-// pace is the share of their full pace at which new plans grow.
+// pace is the share of their full pace at which new plans grow. They shrink if it is negative.
 func (t *Trial) pace() float64 {
 	pace := 1.0
 	for _, s := range t.signals {
-		switch {
-		case s.kind == loss: // On a shared machine, harm may take seconds to show.
-			pace = min(pace, max(calmLoss/(s.watch.usual+1e-9), slowestPace))
-		case s.kind == body && s.say == 1 && s.unheard < second:
-			effect := s.trend.effect(t.work.steady(), s.forecast.noticeable(0))
-			pace = min(pace, max((creepFrom-effect)/(creepFrom-slowFrom), creep))
+		if s.kind == body && s.say == 1 && s.unheard < second && !t.broke {
+			pace = min(pace, (stopAt-s.trend.effect(t.work.steady(), s.forecast.noticeable(0)))/(stopAt-slowFrom))
 		}
 	}
 	if !t.cfg.Breaker { // It hears late, and the cells' pace should be the one that binds.
-		return pace * fleetPace
+		return fleetPace * max(pace, 1.0/fleetPace)
 	}
-	return pace
+	return max(pace, -1)
 }

@@ -141,9 +141,9 @@ const (
 // How far a test lowers levels.
 const (
 	// Latency is tested at a level that makes its effect leastVisible, or visibleNoises of the noise.
-	leastVisible, visibleNoises = 0.3, 2.0
+	leastVisible, visibleNoises = 0.4, 2.0
 	// A dose that shows nothing is followed by farRung times as much, or by nearRung times once one has shown.
-	farRung, nearRung = 2.0, 1.4
+	farRung, nearRung = 2.5, 1.6
 	// With a doubt over lossHoldFrom, a loss is tested at a level that would make it lossNoises of the noise. That doubles in lossHoldDoubles at most.
 	lossHoldFrom, lossNoises, lossHoldDoubles = 0.58, 2.0, 2.0 * second
 )
@@ -164,14 +164,12 @@ const firstLevel, leastLevel = 1.0 / 8, 1.0 / 64
 const (
 	// A new plan's level rises from nothing to all in startTakes, while the doubt is under growUnder. It is new for settleTakes more.
 	startTakes, settleTakes, growUnder = 6.0 * second, 3.0 * second, 0.38
-	// It slows once the work seems to add slowFrom to latency, and at creepFrom has the share creep of its pace.
-	slowFrom, creepFrom, creep = 0.03, 0.06, 0.05
+	// It slows once the work seems to add slowFrom to latency, and shrinks once that is over stopAt.
+	slowFrom, stopAt = 0.025, 0.06
 	// That goes by the last trendMemory. Effects are expected to be about trendPrior.
-	trendMemory, trendPrior = 10.0 * second, 0.1
+	trendMemory, trendPrior = 10.0 * second, 0.07
 	// A scope with no breaker has fleetPace times the pace.
 	fleetPace = 4
-	// On machines that lose over calmLoss, it grows more slowly, down to slowestPace of that.
-	calmLoss, slowestPace = 0.01, 0.35
 	// A convicted plan rests for firstRest, and then takes firstClimb to regain the harmful level. Each repeat doubles both, up to mostDoublings times.
 	firstRest, firstClimb, mostDoublings = 20.0 * second, 60.0 * second, 4
 	longestWait                          = firstClimb * (1 << mostDoublings)
