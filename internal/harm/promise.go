@@ -8,6 +8,7 @@ import (
 const (
 	// Promised is the most that extra work may multiply p99 by.
 	Promised = 1.1
+	overP99  = 0.01
 
 	// An interval reaches so many standard deviations each way, and so holds the truth over nine times in ten.
 	intervalSigmas = 1.9
@@ -78,17 +79,26 @@ func (p *Promise) Observe(s *Schedule, slice int64, replies, baselines Times) {
 
 // Finding is that of the longest horizon, unless a shorter one shows the promise broken, or shows something that the longer does not.
 func (p *Promise) Finding() (f Finding) {
+	var chosen sums
 	for _, pair := range p.stretches {
 		var both sums
 		both.add(&pair[0].sums)
 		both.add(&pair[1].sums)
-		next := both.finding()
-		if f.Standing == Broken || f.P99.side() != 0 && f.P99.side() != next.P99.side() {
+		p99 := both.ratio(overP99, intervalSigmas)
+		if f.P99.side() != 0 && f.P99.side() != p99.side() {
 			break
 		}
-		f = next
-		f.Span = time.Duration(pair[0].slices+pair[1].slices) * Slice
+		chosen, f = both, Finding{P99: p99, Span: time.Duration(pair[0].slices+pair[1].slices) * Slice}
+		if p99.side() < 0 {
+			f.Standing = Kept
+		} else if p99.side() > 0 && both.ratio(overP99, brokenSigmas).side() > 0 {
+			f.Standing = Broken
+		}
+		if f.Standing == Broken {
+			break
+		}
 	}
+	f.Median = chosen.ratio(0.5, intervalSigmas)
 	return f
 }
 
@@ -136,16 +146,6 @@ func (s *sums) add(more *sums) {
 	s.xx.add(more.xx)
 	s.xn.add(more.xn)
 	s.nn, s.n = s.nn+more.nn, s.n+more.n
-}
-
-func (s *sums) finding() (f Finding) {
-	const tail, half = 0.01, 0.5
-	if f.P99, f.Median = s.ratio(tail, intervalSigmas), s.ratio(half, intervalSigmas); f.P99.side() < 0 {
-		f.Standing = Kept
-	} else if s.ratio(tail, brokenSigmas).side() > 0 {
-		f.Standing = Broken
-	}
-	return f
 }
 
 // ratio is for the time that a share of requests are over.

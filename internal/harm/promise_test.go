@@ -194,3 +194,26 @@ func BenchmarkTimeToAStanding(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkPromise gives what one endpoint costs the leader, for each slice and for each status.
+func BenchmarkPromise(b *testing.B) {
+	var p harm.Promise
+	var last harm.Reading
+	w := harmtest.Quiet(400)
+	w.Fixed = routine(1)
+	w.Saw = func(_ *harm.Trial, r harm.Reading) {
+		p.Observe(w.Fixed, r.Slice, r.Endpoints[0].Times, r.Endpoints[0].Times)
+		last = r
+	}
+	w.Run(1)
+	b.Run("finding", func(b *testing.B) {
+		for b.Loop() {
+			p.Finding()
+		}
+	})
+	b.Run("slice", func(b *testing.B) {
+		for b.Loop() {
+			p.Observe(w.Fixed, last.Slice, last.Endpoints[0].Times, last.Endpoints[0].Times)
+		}
+	})
+}
