@@ -35,7 +35,17 @@ These were rejected on paper:
 
 ## Against the lab's paired figures
 
-In 20 pairs of `steady` the intervals held 16 of the 17 p99s that were stated, and all 20 medians.
+`go test -run xxx -v -bench PromiseAgainstPairs/steady-180s -benchtime 20x ./lab/sim` runs the shipped trial, and sets what the leader last said against the checker's ratios. Nothing was tuned on these seeds. `mass-reclaim` shares its seeds' traffic and coins with `steady`, so it adds little.
+
+| Scenario | Runs | Paired p99 | p99: held, of those stated | Median: held | Kept |
+|---|---|---|---|---|---|
+| `steady`, 3 minutes | 20 | 1.00 to 1.01 | 16 of 17 | 20 | 6 |
+| `mass-reclaim` | 10 | 1.00 to 1.01 | 7 of 7 | 10 | 2 |
+| `busy-vms` | 10 | 1.00 to 1.01 | **None was stated** | 10 | 0 |
+| `work-draws-steal` | 10 | 1.04 to 1.06 | 7 of 7 | 10 | 0 |
+| `work-draws-steal-slowly` | 6 | **1.12 to 1.36** | 2 of 2 | 5 | 0 |
+
+None said "broken", not even the last six. Three minutes are short: most of these intervals have only an upper bound.
 
 ## What failed
 

@@ -42,14 +42,17 @@ func saidAndPaired(b *testing.B, s *scenario.Scenario, seed uint64) (said *pb.Pr
 
 // BenchmarkThePromiseAgainstPairs counts the runs in which the leader's intervals hold the lab's paired figures. Run it with -benchtime 20x.
 func BenchmarkThePromiseAgainstPairs(b *testing.B) {
-	for _, name := range []string{"steady", "mass-reclaim", "practice/busy-vms", "practice/work-draws-steal", "practice/work-draws-steal-slowly"} {
-		b.Run(name, func(b *testing.B) {
-			s, err := scenario.Load(name)
+	for _, c := range []struct{ name, seconds string }{
+		{"steady", "180"}, {"steady", "1200"}, {"mass-reclaim", "180"},
+		{"practice/busy-vms", "180"}, {"practice/work-draws-steal", "180"}, {"practice/work-draws-steal-slowly", "180"}, {"practice/work-draws-steal-slowly", "1200"},
+	} {
+		b.Run(c.name+"-"+c.seconds+"s", func(b *testing.B) {
+			s, err := scenario.Load(c.name)
 			if err != nil {
 				b.Fatal(err)
 			}
 			// The leader leaves out no warm-up.
-			longer := regexp.MustCompile(`duration_s: .*\nwarmup_s: .*`).ReplaceAllString(s.Source, "duration_s: 180\nwarmup_s: 1")
+			longer := regexp.MustCompile(`duration_s: .*\nwarmup_s: .*`).ReplaceAllString(s.Source, "duration_s: "+c.seconds+"\nwarmup_s: 1")
 			if s, err = scenario.Parse([]byte(longer)); err != nil {
 				b.Fatal(err)
 			}
