@@ -78,6 +78,7 @@ type Cell struct {
 	harms       []*harm
 	// batchCosts is what clients were last told.
 	batchCosts *pb.BatchCosts
+	shapedAt   mono.Time
 
 	feedAt, checkAt, shyAt mono.Time
 	pause                  pause
@@ -182,6 +183,9 @@ func (c *Cell) FromClient(now mono.Time, client *Client, m *pb.FromClient) {
 	c.countCalls(m)
 	if m.Order != nil && client.orders[m.Id] == nil {
 		c.take(client, m.Id, m.Order)
+	}
+	if o := client.orders[m.Id]; o != nil && m.HeldUntil != 0 {
+		c.hurry(o, mono.Time(m.HeldUntil))
 	}
 	if o := client.orders[m.Id]; o != nil && m.Part != nil {
 		c.takePart(o, m.Part)
