@@ -19,7 +19,10 @@ func (t *Trial) pay(p *Phase) {
 
 // design is the phase that suits the present doubt.
 func (t *Trial) design(now *Phase) Phase {
-	p, hold := Phase{Length: 1, Off: t.cfg.Routine}, 1.0
+	p := Phase{Length: 1, Off: t.cfg.Routine}
+	if t.cfg.Breaker && !t.broke && t.work.starting() {
+		p.Off = tests[0].off
+	}
 	doubt := t.worst.most()
 	for i, test := range tests {
 		from, settles := test.from, t.worst.doubt[i]
@@ -31,30 +34,27 @@ func (t *Trial) design(now *Phase) Phase {
 		} else {
 			from += (test.tiredFrom - from) * min(t.tired/mostTired, 1)
 		}
-		if t.broke || settles < from || settles < settlesMost*doubt {
+		if t.broke || settles < from || settles < settlesMost*doubt && t.hold.forLatency == 1 {
 			continue
 		}
 		p.Length, p.Off = int64(test.length), test.off
-		if p.Length == 1 && t.worst.size > gross/2 && doubt > 0.5 {
+		if p.Length == 1 && t.worst.size > gross/2 && doubt > 0.5 && (t.hold.near || t.hold.forLatency == 1) {
 			p.Off = grossOff
 		}
-		unsure := func(guilt float64) bool { return guilt > 0.1 && guilt < sure }
-		if p.Length == 1 && doubt > apartFrom && slices.ContainsFunc(t.worst.guilt, unsure) {
-			p.Apart = (1 - p.Off) * apartShare
+		if !t.cfg.Breaker && doubt < gentleUnder {
+			p.Off /= 2
 		}
-		if doubt > test.holdFrom {
-			hold = min(max(testNoises*t.worst.noise/t.worst.size, firstLevel), 1)
+		unsure := func(guilt float64) bool { return guilt > 0.1 && guilt < sure }
+		if p.Length == 1 && doubt > apartFrom && t.hold.forLatency == 1 && slices.ContainsFunc(t.worst.guilt, unsure) {
+			p.Apart = (1 - p.Off) * apartShare
 		}
 		break
 	}
-	// A hold is lifted gradually, since the doubt may fall for only a moment.
-	t.hold = min(hold, t.hold*math.Exp2(1/holdDoubles))
 	if t.breaker.open {
 		p = Phase{Length: 1, Off: 1}
 	}
 	for _, each := range t.work.plans {
-		// Levels move in steps, since each change is a message to every client.
-		p.Plans = append(p.Plans, Level{each.Plan, math.Exp2(math.Round(3*math.Log2(each.Level*t.hold)) / 3)})
+		p.Plans = append(p.Plans, Level{each.Plan, math.Exp2(math.Round(stepsInOctave*math.Log2(each.Level*t.hold.share())) / stepsInOctave)})
 	}
 	return p
 }

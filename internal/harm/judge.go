@@ -44,7 +44,8 @@ func (t *Trial) judge() bool {
 	t.worst = suspicion{}
 	blame := make([]float64, len(t.work.plans))
 	for _, s := range t.signals {
-		suspect := s.suspicion(&t.work)
+		s.suspect = s.suspicion(&t.work)
+		suspect := s.suspect
 		if s.bet.worth >= 1 && suspect.chance >= sure {
 			t.convict(s, suspect)
 			return true
@@ -59,12 +60,7 @@ func (t *Trial) judge() bool {
 			t.worst = suspect
 		}
 	}
-	pace := 1.0
-	for _, s := range t.signals {
-		if s.kind == loss { // On a shared machine, harm may take seconds to show.
-			pace = min(pace, max(calmLoss/(s.watch.usual+1e-9), slowestPace))
-		}
-	}
+	pace := t.pace()
 	for i, p := range t.work.plans {
 		var doubt float64
 		if t.worst.guilt != nil && !t.broke {
@@ -89,17 +85,23 @@ func (t *Trial) convict(s *signal, suspect suspicion) {
 		what = fmt.Sprintf("%s rose by %.1f%%", s.name, 100*lossUnit*suspect.size)
 	}
 	evidence := fmt.Sprintf("In %d turns chosen by a coin, %s with this work than without, at odds of %.0f to 1 against chance.", s.bet.tosses, what, s.bet.gain)
-	share := min(max(harmless/suspect.size, deepestCut), mildestCut)
+	// Under a hold the harm was found at a share of the levels, and was larger there than that share of the whole.
+	hold, size := t.hold.share(), suspect.size*t.hold.share()
+	if t.hold.near {
+		size = max(size, leastVisible)
+	}
+	share := max(hold*min(harmless/size, mildestCut), deepestCut*hold)
 	for i, p := range t.work.plans {
 		// Gross harm is convicted in a few tosses, which are too few to clear a plan that uses baseline's hosts.
-		switch guilt, hasty := suspect.guilt[i], suspect.size > gross && !p.apart; {
-		case guilt > likelyGuilt && !p.apart || guilt > sure || hasty:
-			p.convict(share, 1, evidence)
-		case guilt > leastGuilt:
-			p.convict(share, briefly, evidence)
+		guilt := suspect.guilt[i]
+		if suspect.size > gross && !p.apart {
+			guilt = 1
+		}
+		if guilt > leastGuilt {
+			p.convict(share, hold, min(guilt/likelyGuilt, 1), evidence)
 		}
 	}
-	t.verdicts, t.tired, t.hold = t.verdicts+1, 0, 1
+	t.verdicts, t.tired, t.hold = t.verdicts+1, 0, released()
 	s.bet.worth--
 	for _, s := range t.signals {
 		t.purse, s.watch.known = min(t.purse+s.bet.worth, mostPurse), s.watch.usual

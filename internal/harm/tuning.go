@@ -21,6 +21,10 @@ const (
 
 	// A trial watches at most so many of each.
 	maxPlans, maxEndpoints, maxLosses = 16, 32, 4
+	// All signals together tell about mostSets sets of plans apart. One that does so goes on until another has keepsFocus times its odds.
+	mostSets, keepsFocus = 96, 10
+	// Hypotheses with less chance than this are left out of a suspicion.
+	negligible = 1e-6
 	// What has not been heard of for forgetAfter is dropped, unless it is a plan under a cut.
 	forgetAfter = 300 * second
 )
@@ -41,11 +45,14 @@ type shape struct {
 	trust float64
 	// late says that the effect is that of the slice before. Only longer turns can show it.
 	late bool
+	// Work under the share knee of the present level does nothing.
+	knee float64
 }
 
 var shapes = [...]shape{
 	{lag: 0, drain: 10, trust: 1},
-	{lag: 0.4, drain: 0.2, trust: 1}, // a queue
+	{lag: 0.4, drain: 0.2, trust: 1},            // a queue
+	{lag: 0.4, drain: 0.2, trust: 1, knee: 0.5}, // one with room for some of the work
 	{lag: 0.4 * second, drain: 10, trust: 0.8},
 	{lag: 3 * second, drain: 10, trust: 0.3},
 	{late: true, trust: 1},
@@ -63,13 +70,13 @@ var priors = [...]struct {
 	// Effects are lognormal.
 	size, sizeSigma float64
 }{
-	body: {0.22, 0.05, 0.38, byShape{0.73, 0.1, 0.1, 0.05, 0.02}, byShape{0.68, 0.2, 0.08, 0.02, 0.02}, 3.5, 0.06, 1.5},
-	tail: {0.11, 0.03, 0.3, byShape{0.73, 0.1, 0.1, 0.05, 0.02}, byShape{0.68, 0.2, 0.08, 0.02, 0.02}, 4.8, 0.08, 1.5},
-	loss: {0.71, 0.15, 0.05, byShape{0.09, 0, 0.61, 0.3}, byShape{0.2, 0, 0.75, 0.05}, 3.5, 0.32, 0.55},
+	body: {0.22, 0.05, 0.38, byShape{0.73, 0.05, 0.05, 0.1, 0.05, 0.02}, byShape{0.68, 0.1, 0.1, 0.08, 0.02, 0.02}, 3.5, 0.06, 1.5},
+	tail: {0.11, 0.03, 0.3, byShape{0.73, 0.05, 0.05, 0.1, 0.05, 0.02}, byShape{0.68, 0.1, 0.1, 0.08, 0.02, 0.02}, 4.8, 0.08, 1.5},
+	loss: {0.71, 0.15, 0.05, byShape{0.09, 0, 0, 0.61, 0.3}, byShape{0.2, 0, 0, 0.75, 0.05}, 3.5, 0.32, 0.55},
 }
 
 // These are the shapes of a lasting rise, and of trouble that the breaker has cleared.
-var lastingShapes, clearedShapes = byShape{0.2, 0.1, 0.3, 0.4}, byShape{0.35, 0.55, 0.1, 0}
+var lastingShapes, clearedShapes = byShape{0.2, 0.05, 0.05, 0.3, 0.4}, byShape{0.3, 0.3, 0.3, 0.1, 0}
 
 const (
 	grewBy = 1.5
@@ -79,6 +86,8 @@ const (
 	lastingFrom = 0.5
 	// Gross trouble that ends while the breaker is open raises the chance by clearedStake.
 	clearedStake = 0.6
+	// A rise has passed once it is under the share passedAt of itself, and the odds are then multiplied by passedOdds.
+	passedAt, passedOdds = 0.3, 0.1
 	// Harm is expected to begin unannounced once in onset, and to pass in passes.
 	onset, passes = 2500.0 * second, 100.0 * second
 	// Symptoms count in full while there is no more than one in each symptomEvery, after the first mostSymptoms.
@@ -91,6 +100,10 @@ const (
 	latencyGain, rebasedScale = 0.08, 1.5
 	// Losses are compared by their ratios, with lossFloor added so that small ones are alike. Their readings overlap, so each counts as lossTrust of one.
 	lossGain, lossScale, lossTrust, lossFloor = 0.2, 0.43, 0.66, 0.042
+	// What a test could see goes by a slower mean, so that one long pause does not end it.
+	calmGain = 0.04
+	// A slice is paused if a reading is over pausedBy times the usual loss, and pausedOver more.
+	pausedBy, pausedOver = 2, 0.03 / lossUnit
 )
 
 // A test is a way to toss.
@@ -98,32 +111,41 @@ type test struct {
 	length, off float64
 	// It runs while the doubt that it could settle is over from.
 	from, tiredFrom float64
-	// With a doubt over holdFrom, levels are lowered until the effect would be testNoises of the noise.
-	holdFrom float64
 }
 
-// The shortest never holds, since a queue shows nothing under its capacity.
 var tests = [...]test{
-	{length: 1, off: 0.5, from: 0.23, tiredFrom: 0.64, holdFrom: math.Inf(1)},
-	{length: 4, off: 0.5, from: 0.44, tiredFrom: 0.47, holdFrom: 0.8},
-	{length: 23, off: 0.68, from: 0.55, tiredFrom: 0.45, holdFrom: 0.58},
+	{length: 1, off: 0.5, from: 0.23, tiredFrom: 0.64},
+	{length: 4, off: 0.5, from: 0.44, tiredFrom: 0.47},
+	{length: 23, off: 0.68, from: 0.55, tiredFrom: 0.45},
 }
 
 // How hard a trial tests.
 const (
 	// The shortest test is taken that could settle settlesMost of what the best could.
-	settlesMost, testNoises = 0.66, 2.0
+	settlesMost = 0.66
 	// Once the doubt is over apartFrom, the share apartShare of the turns that are not off tell plans apart.
 	// An effect of over half of gross is tested with the chance grossOff.
 	apartFrom, apartShare, grossOff = 0.6, 0.6, 0.6
-	// A hold is lifted by a factor of two in holdDoubles.
-	holdDoubles = 2.0 * second
+	// A scope with no breaker learns late that a test was needless, so it tests half as hard until the doubt is gentleUnder.
+	gentleUnder = 0.7
+	// Levels move in steps, since each change is a message to every client.
+	stepsInOctave = 6.0
 	// A test goes on until the doubt is under the share goesOn of what began it.
 	goesOn = 0.47
 	// As tests come to lose the share mostTired of the last tiredFor, the doubt that they need rises to tiredFrom.
 	mostTired, tiredFor = 0.26, 25.0 * second
 	// Tests of what has not been convicted take at most mostCredit slices of work, and then the share creditRate.
 	mostCredit, creditRate = 90.0 * second, 0.06
+)
+
+// How far a test lowers levels.
+const (
+	// Latency is tested at a level that makes its effect leastVisible, or visibleNoises of the noise.
+	leastVisible, visibleNoises = 0.3, 2.0
+	// A dose that shows nothing is followed by farRung times as much, or by nearRung times once one has shown.
+	farRung, nearRung = 2.0, 1.4
+	// With a doubt over lossHoldFrom, a loss is tested at a level that would make it lossNoises of the noise. That doubles in lossHoldDoubles at most.
+	lossHoldFrom, lossNoises, lossHoldDoubles = 0.58, 2.0, 2.0 * second
 )
 
 // What a verdict takes.
@@ -140,15 +162,21 @@ const (
 const firstLevel, leastLevel = 1.0 / 8, 1.0 / 64
 
 const (
-	// A new plan's level doubles in doubling, while the doubt is under growUnder.
-	doubling, growUnder = 0.7 * second, 0.38
+	// A new plan's level rises from nothing to all in startTakes, while the doubt is under growUnder. It is new for settleTakes more.
+	startTakes, settleTakes, growUnder = 6.0 * second, 3.0 * second, 0.38
+	// It slows once the work seems to add slowFrom to latency, and at creepFrom has the share creep of its pace.
+	slowFrom, creepFrom, creep = 0.03, 0.06, 0.05
+	// That goes by the last trendMemory. Effects are expected to be about trendPrior.
+	trendMemory, trendPrior = 10.0 * second, 0.1
+	// A scope with no breaker has fleetPace times the pace.
+	fleetPace = 4
 	// On machines that lose over calmLoss, it grows more slowly, down to slowestPace of that.
 	calmLoss, slowestPace = 0.01, 0.35
 	// A convicted plan rests for firstRest, and then takes firstClimb to regain the harmful level. Each repeat doubles both, up to mostDoublings times.
 	firstRest, firstClimb, mostDoublings = 20.0 * second, 60.0 * second, 4
 	longestWait                          = firstClimb * (1 << mostDoublings)
-	// One whose guilt is under leastGuilt is spared, and one under likelyGuilt takes the share briefly of those times.
-	leastGuilt, likelyGuilt, briefly = 0.15, 0.7, 0.2
+	// One whose guilt is under leastGuilt is spared, and one under likelyGuilt waits for less.
+	leastGuilt, likelyGuilt = 0.15, 0.7
 	// One that is growing back retreats when the doubt of it passes retreatFrom.
 	retreatFrom = 0.55
 	// It grows only while the chance that it does harm is under regrowUnder, even if no test could show that.

@@ -4,9 +4,9 @@ package trial
 
 import (
 	"math"
+	"slices"
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/base/oldguards"
 	"github.com/lanternfeed/ebb/internal/control/meter"
 	"github.com/lanternfeed/ebb/internal/harm"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -17,8 +17,8 @@ const (
 	cellReports, fleetReports, longestHold = 300 * time.Millisecond, 1300 * time.Millisecond, 3 * time.Second
 	// A new schedule takes so long to reach the clients.
 	cellNews, fleetNews = 20 * time.Millisecond, 100 * time.Millisecond
-	// The fleet's coin does the routine work for all. A cell's is for when that has too little to go by.
-	cellRoutine, fleetRoutine = 0.002, 0.01
+	// The fleet's coin does the routine work for all.
+	fleetRoutine = 0.01
 	// After a longer pause, or a step of the clock, the slices between are not read.
 	longestPause = 25
 	// A plan that is cheap at the gates may be dear to something that has none.
@@ -46,7 +46,7 @@ type Runner struct {
 
 // ForCell returns a dispatcher's.
 func ForCell(seed uint64) *Runner {
-	return newRunner(harm.Config{Seed: seed | 2, Routine: cellRoutine, Breaker: true}, cellReports, cellNews)
+	return newRunner(harm.Config{Seed: seed | 2, Breaker: true}, cellReports, cellNews)
 }
 
 // ForFleet returns the leader's.
@@ -64,9 +64,6 @@ func newRunner(cfg harm.Config, reports, news time.Duration) *Runner {
 
 // Hear takes a report, which may be nil.
 func (r *Runner) Hear(report *pb.ClientReport) {
-	if oldguards.On("none") {
-		return
-	}
 	r.inbox.Merge(report.GetSlices())
 	for _, s := range report.GetSlices() {
 		r.holdMs = max(r.holdMs, float64(min(s.CutoffMs, longestHold.Milliseconds())))
@@ -107,7 +104,7 @@ func (r *Runner) read(slice int64) harm.Reading {
 	if r.testing > 0.5 {
 		s = all
 	}
-	reading := harm.Reading{Slice: slice, Losses: r.losses[slice]}
+	reading := harm.Reading{Slice: slice, Losses: r.lossesOf(slice)}
 	delete(r.losses, slice)
 	for _, p := range s.Plans {
 		if r.counts(p) {
@@ -126,6 +123,19 @@ func (r *Runner) read(slice int64) harm.Reading {
 	return reading
 }
 
+// lossesOf takes each peak from the later readings too, since a pause shows in them only after it has ended.
+func (r *Runner) lossesOf(slice int64) []harm.Loss {
+	all := slices.Clone(r.losses[slice])
+	for i := range all {
+		for _, l := range slices.Concat(r.losses[slice], r.losses[slice+1], r.losses[slice+2]) {
+			if l.Name == all[i].Name {
+				all[i].Peak = max(all[i].Peak, l.Share)
+			}
+		}
+	}
+	return all
+}
+
 func (r *Runner) publish() {
 	s := r.trial.Schedule()
 	r.terms = &pb.Trial{Seed: s.Seed, Testing: r.trial.Testing()}
@@ -139,12 +149,7 @@ func (r *Runner) publish() {
 }
 
 // Terms returns the same pointer until they change.
-func (r *Runner) Terms() *pb.Trial {
-	if oldguards.On("none") {
-		return nil
-	}
-	return r.terms
-}
+func (r *Runner) Terms() *pb.Trial { return r.terms }
 
 // Save returns what a successor needs.
 func (r *Runner) Save() (all []*pb.TrialCut) {

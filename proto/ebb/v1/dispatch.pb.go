@@ -1568,7 +1568,9 @@ type ToGate struct {
 	// With blame: the plan that complains. Without it, the complaint counts against the whole gate.
 	BlamePlan string `protobuf:"bytes,5,opt,name=blame_plan,json=blamePlan,proto3" json:"blame_plan,omitempty"`
 	// The only field that a client may send. An empty one opens its connection.
-	Granted       *CallGrant `protobuf:"bytes,60,opt,name=granted,proto3" json:"granted,omitempty"`
+	Granted *CallGrant `protobuf:"bytes,60,opt,name=granted,proto3" json:"granted,omitempty"`
+	// The share of its time that the cell's median reserved host loses to a hypervisor. It is sent only while that matters.
+	UsualStolen   float32 `protobuf:"fixed32,80,opt,name=usual_stolen,json=usualStolen,proto3" json:"usual_stolen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1643,6 +1645,13 @@ func (x *ToGate) GetGranted() *CallGrant {
 		return x.Granted
 	}
 	return nil
+}
+
+func (x *ToGate) GetUsualStolen() float32 {
+	if x != nil {
+		return x.UsualStolen
+	}
+	return 0
 }
 
 // Job is one step, bound to a gate.
@@ -2503,7 +2512,7 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\x05stage\x18\x02 \x01(\tR\x05stage\x12\x19\n" +
 	"\bfixed_ns\x18\x03 \x01(\x03R\afixedNs\x12\x1e\n" +
 	"\vper_unit_ns\x18\x04 \x01(\x03R\tperUnitNs\x12\x14\n" +
-	"\x05cores\x18\x05 \x01(\rR\x05cores\"\xb5\x01\n" +
+	"\x05cores\x18\x05 \x01(\rR\x05cores\"\xd8\x01\n" +
 	"\x06ToGate\x12\x1d\n" +
 	"\x03job\x18\x01 \x01(\v2\v.ebb.v1.JobR\x03job\x12\x16\n" +
 	"\x06cancel\x18\x02 \x01(\x04R\x06cancel\x12\x14\n" +
@@ -2511,7 +2520,8 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\x04ping\x18\x04 \x01(\bR\x04ping\x12\x1d\n" +
 	"\n" +
 	"blame_plan\x18\x05 \x01(\tR\tblamePlan\x12+\n" +
-	"\agranted\x18< \x01(\v2\x11.ebb.v1.CallGrantR\agranted\"\xb3\x05\n" +
+	"\agranted\x18< \x01(\v2\x11.ebb.v1.CallGrantR\agranted\x12!\n" +
+	"\fusual_stolen\x18P \x01(\x02R\vusualStolen\"\xb3\x05\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04pool\x18\x02 \x01(\tR\x04pool\x12\x14\n" +
