@@ -53,6 +53,14 @@ func (d *Decision) fallOf(overFloor float64) float64 {
 	return min(1-math.Pow(band*overFloor, floorSlope), mostFloorCut)
 }
 
+// weigh is how much one baseline counts. A cut that chance seldom makes counts in full, however busy the client is.
+func (d *Decision) weigh(cut float64) float64 {
+	if cut > sureFloorCut {
+		return 1
+	}
+	return d.tail.weight
+}
+
 // noteFall lets a baseline shorten the next few requests' cutoffs too, since those may meet queues and show nothing.
 // One that is far under the floor must follow another such: a fall that deep shows in nearly all, and a cache hit comes alone.
 func (d *Decision) noteFall(took time.Duration) {
@@ -71,7 +79,7 @@ func (d *Decision) noteFall(took time.Duration) {
 		}
 	}
 	was := math.Float64frombits(f.cut.Load())
-	if cut := max(was+max(fall-was, -floorRelease)*d.tail.weight, 0); cut != was {
+	if cut := max(was+max(fall-was, -floorRelease)*d.weigh(max(fall, was)), 0); cut != was {
 		f.cut.Store(math.Float64bits(cut))
 	}
 }
@@ -82,7 +90,7 @@ func (d *Decision) Wait(took time.Duration) time.Duration {
 	if fall == 0 {
 		return d.MaxWait
 	}
-	wait := max(time.Duration(float64(d.SafeCutoff)*(1-d.tail.trim)*(1-fall*d.tail.weight))-took, 1)
+	wait := max(time.Duration(float64(d.SafeCutoff)*(1-d.tail.trim)*(1-fall*d.weigh(fall)))-took, 1)
 	if d.MaxWait > 0 {
 		return min(wait, d.MaxWait)
 	}

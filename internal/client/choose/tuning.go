@@ -101,7 +101,8 @@ const (
 
 	// All of that is for a client of thinClient requests between renewals, which must act on one or two. A busier one gives each
 	// less weight, down to one part in mostBusier. It sees a fall within as short a time, and takes far fewer chance runs for one.
-	thinClient, mostBusier = 20, 6
+	// That is not for a cut of over sureFloorCut, which takes a baseline about a tenth under the floor.
+	thinClient, mostBusier, sureFloorCut = 20, 6, 0.4
 
 	// mostMisses is the longest run of late plans that a client counts. Each renewal
 	// forgets one more than are excused, in case no plan fits the shorter cutoff.
