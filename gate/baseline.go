@@ -81,9 +81,9 @@ func (g *Gate) claim(now mono.Time) {
 	if !g.census.begin(now) {
 		return
 	}
-	// With one P, nothing else will run before this call does. With more, the
-	// dispatcher can, and baseline is spared the work.
-	if g.procs.Load() == 1 && g.mu.TryLock() {
+	// If this call takes the last P, nothing else will run before one ends. Otherwise the
+	// dispatcher or a job can, and baseline is spared the work.
+	if procs := int(g.procs.Load()); (procs == 1 || g.load.InFlight() == procs) && g.mu.TryLock() {
 		defer g.out.Flush()
 		defer g.mu.Unlock()
 		g.stepLocked(g.sched.Advance)

@@ -118,9 +118,8 @@ func (c *Config) surplus(workers int) float64 {
 // leastQuota is the smallest CPU quota that has room for a core of extra work and for baseline's bursts.
 const leastQuota = 1.5
 
-// host keeps one of several cores free, so that baseline's threads and the
-// network poller never wait for a slice to end. Under a quota it counts only
-// whole CPUs, since extra work that uses the quota up gets baseline throttled too.
+// host counts only whole CPUs of a quota, and keeps one of several free, since
+// extra work that uses the quota up gets baseline throttled too.
 func (c *Config) host(seed uint64, procs int, quota float64) sched.Config {
 	if c.Slots > 0 {
 		return sched.Config{Cores: c.Slots, KeepFree: c.KeepFree, Unsliced: true, Seed: seed}

@@ -104,12 +104,14 @@ func New(cfg Config) (*Gate, error) {
 	cfg.Pool, cfg.Cell = spelling.Key(cfg.Pool), spelling.Key(cfg.Cell)
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
 	procs, has := runtime.GOMAXPROCS(0), ownCPUs()
+	size := cfg.size(usable(procs), has)
 	g := &Gate{
-		cfg: cfg, host: cfg.host(rand.Uint64(), usable(procs), has.given), size: cfg.size(usable(procs), has),
+		cfg: cfg, host: size.beside, size: size,
 		addr: cmp.Or(cfg.Advertise, listener.Addr().String()), meter: meter.NewGate(),
 		wake: wait.NewSignal(), closed: make(chan struct{}), timer: time.NewTimer(0), sleep: time.Sleep,
 		lanes: map[uint64]*dispatcher{}, jobs: map[sched.Key]*job{},
 	}
+	g.host.Seed = rand.Uint64()
 	g.procs.Store(int64(procs))
 	g.runners.next, g.runners.closed = make(chan func()), g.closed
 	g.host.ID, g.host.Pool, g.host.Shard, g.host.Version = rand.Uint64()|1, cfg.Pool, cfg.Shard, cfg.Version
@@ -131,6 +133,9 @@ func New(cfg Config) (*Gate, error) {
 	// On one core, collecting makes slices long, and the scheduler sees that by itself.
 	if procs > 1 && cfg.Cores != 1 && !g.host.Unsliced {
 		g.loops.Go(g.watchHeap)
+	}
+	if !g.host.Unsliced {
+		followCores(procs)
 	}
 	if cfg.Cores == 0 && !g.host.Unsliced {
 		g.loops.Go(g.followQuota)
@@ -263,8 +268,11 @@ func (g *Gate) stepLocked(f func(now mono.Time)) {
 	}
 }
 
-// nudge has the scheduler advanced soon, on another goroutine.
-func (g *Gate) nudge() { g.wake.Raise() }
+// nudge has the scheduler advanced soon, on another goroutine. If the dispatcher finds no P, that is a job's at its next Yield.
+func (g *Gate) nudge() {
+	g.next.Store(0)
+	g.wake.Raise()
+}
 
 func (g *Gate) dispatch() {
 	for {

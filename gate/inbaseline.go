@@ -44,7 +44,7 @@ func (b *baselineYield) yield() {
 		b.poll(now)
 	}
 	if now < napUntil {
-		leaveSharedCore(now, false)
+		keepApart(now, false)
 	}
 }
 

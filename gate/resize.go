@@ -21,9 +21,15 @@ type cpus struct {
 	given, alone float64
 	// borrowed is set if they may be a neighbor's too, since the process was given none, or perhaps fewer.
 	borrowed bool
+	// cores is how many it may run on, or 0 if that is not known.
+	cores int
 }
 
-func ownCPUs() cpus { return cpusIn(os.DirFS("/"), os.Getenv("KUBERNETES_SERVICE_HOST") != "") }
+func ownCPUs() cpus {
+	has := cpusIn(os.DirFS("/"), os.Getenv("KUBERNETES_SERVICE_HOST") != "")
+	has.cores = countOwnCores()
+	return has
+}
 
 func cpusIn(root fs.FS, inKubernetes bool) cpus {
 	given, quota := cpusGiven(root, inKubernetes), owncpu.Quota(root)
@@ -48,6 +54,7 @@ func (g *Gate) followQuota() {
 				watchesHeap = true
 				g.loops.Go(g.watchHeap)
 			}
+			followCores(procs)
 			g.resize(usable(procs), ownCPUs())
 		case <-g.closed:
 			return
@@ -75,7 +82,12 @@ type size struct {
 }
 
 func (c *Config) size(procs int, has cpus) size {
-	return size{has, c.host(0, procs, has.given), c.host(0, procs, has.alone)}
+	s := size{has, c.host(0, procs, has.given), c.host(0, procs, has.alone)}
+	// A process that has been given every core that it may run on has no quota to use up.
+	if c.Slots == 0 && has.cores > 0 && has.given >= float64(has.cores) {
+		s.beside.KeepFree, s.alone.KeepFree = 0, 0
+	}
+	return s
 }
 
 // fitLocked gives the scheduler the size that applies now.

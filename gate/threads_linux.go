@@ -12,11 +12,13 @@ import (
 // may be baseline's, or the one that reads the network.
 func yieldCore() { _, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) }
 
-func whereRunning() (core, thread int) {
+func currentCore() int {
 	var cpu uint32
 	_, _, _ = unix.RawSyscall(unix.SYS_GETCPU, uintptr(unsafe.Pointer(&cpu)), 0, 0)
-	return int(cpu), unix.Gettid()
+	return int(cpu)
 }
+
+func whereRunning() (core, thread int) { return currentCore(), unix.Gettid() }
 
 // nap sleeps for the kernel's timer slack, which is 50 µs by default.
 func nap() {
@@ -37,3 +39,12 @@ func ownSet() *unix.CPUSet {
 func ownCores() func(core int) bool { return ownSet().IsSet }
 
 func countOwnCores() int { return ownSet().Count() }
+
+func ownCoreNumbers() (numbers []int) {
+	for set, core := ownSet(), 0; core < mostCores; core++ {
+		if set.IsSet(core) {
+			numbers = append(numbers, core)
+		}
+	}
+	return numbers
+}

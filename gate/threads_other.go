@@ -12,3 +12,7 @@ func nap() {}
 func ownCores() func(core int) bool { return func(int) bool { return false } }
 
 func countOwnCores() int { return 0 }
+
+func ownCoreNumbers() []int { return nil }
+
+func spreaderFor([]int) *spreader { return nil }

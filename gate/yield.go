@@ -16,6 +16,8 @@ const (
 	// baselinePoll is how often the gate reads its lanes when no baseline call can be
 	// waiting on it: behind baseline on a one-core host, or on a host that serves none.
 	baselinePoll = 400 * time.Microsecond
+	// pollPatience is how long a poll may be under way before other Ps stop for it. Its own P usually ends it at once.
+	pollPatience = 30 * time.Microsecond
 	// usualSlice is the most that a handler is asked to compute between two calls of Yield.
 	usualSlice = 100 * time.Microsecond
 )
@@ -52,12 +54,11 @@ func (j *job) giveWay(now mono.Time, slice time.Duration) {
 			g.sched.Advance(now)
 		})
 	}
-	if procs > 1 && g.shared.Load() {
-		leaveSharedCore(now, true)
-	}
 	// The kernel may leave a woken thread waiting for milliseconds behind a running one, and
 	// that thread may carry the whole machine's packets: see journal/the-kernels-own-threads.md.
-	yieldCore()
+	if procs == 1 || !keepApart(now, true) {
+		yieldCore()
+	}
 	// With one P, baseline waited as long as the other thread ran.
 	if away := mono.Now().Sub(now); procs == 1 && sched.LongSlice(away) {
 		g.step(func(mono.Time) { g.sched.Slice(away) })
@@ -115,13 +116,16 @@ func (j *job) awaitCore(ctx context.Context) error {
 func (j *job) awaitTurn(ctx context.Context) {
 	// A wait ends for all of a job's goroutines at once, and each then queues for a processor. So each
 	// looks again when it has one, or the next poll or pause would wait for a slice of them all.
-	for ctx.Err() == nil {
+	for wide := j.g.procs.Load() > 1; ctx.Err() == nil; {
 		if t := j.turn.Load(); t.state == paused {
 			select {
 			case <-t.over:
+				if wide { // Its thread has just been woken, perhaps on baseline's core.
+					keepApart(mono.Now(), true)
+				}
 			case <-ctx.Done():
 			}
-		} else if !netpoll.Await() {
+		} else if wide && !netpoll.Overdue(pollPatience) || !netpoll.Await() {
 			break
 		}
 	}

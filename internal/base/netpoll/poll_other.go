@@ -16,3 +16,5 @@ func Poll(mono.Time, time.Duration) (took time.Duration, joined int) {
 }
 
 func Await() (waited bool) { return false }
+
+func Overdue(time.Duration) bool { return false }

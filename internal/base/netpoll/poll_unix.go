@@ -13,7 +13,7 @@ import (
 
 var poller struct {
 	sync.Mutex
-	last mono.Time
+	last atomic.Int64 // a mono.Time
 	bell *bell
 	rung bool
 	// parked is set while the goroutine with the lock waits for the scheduler to poll.
@@ -35,9 +35,10 @@ func Poll(now mono.Time, interval time.Duration) (took time.Duration, joined int
 		runtime.Gosched()
 		return 0, 0
 	}
-	due := now.Sub(p.last) >= interval && openPoller()
+	due := now.Sub(Last()) >= interval && openPoller()
 	if due {
-		p.last, p.rung = now, false
+		p.rung = false
+		p.last.Store(int64(now))
 		p.parked.Store(true)
 		_ = p.bell.Read(ringThenHear)
 		polled.L.Lock()
@@ -71,10 +72,11 @@ func Await() (waited bool) {
 }
 
 // Last returns when the last poll began.
-func Last() mono.Time {
-	poller.Lock()
-	defer poller.Unlock()
-	return poller.last
+func Last() mono.Time { return mono.Time(poller.last.Load()) }
+
+// Overdue reports whether a poll has been under way for longer than patience.
+func Overdue(patience time.Duration) bool {
+	return poller.parked.Load() && mono.Now().Sub(Last()) > patience
 }
 
 func ringThenHear(fd uintptr) (done bool) {
