@@ -63,6 +63,7 @@ func TestBaselineTakesASeatOnlyUnderALease(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4))
 	sits := func() (sat bool) {
 		time.Sleep(2 * displacedWithin) // So that it displaces nobody.
+		spreading.Store(nil)            // as on a machine of more cores
 		before := mono.Now()
 		_ = Yield(t.Context())
 		for i := range seats {
