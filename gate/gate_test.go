@@ -3,6 +3,7 @@ package gate
 import (
 	"context"
 	"log/slog"
+	"math"
 	"runtime"
 	"strings"
 	"sync/atomic"
@@ -145,6 +146,15 @@ func TestExtraWorkStandsStillWhileBaselineRuns(t *testing.T) {
 }
 
 func TestExtraWorkGivesWayToTheCallThatWouldTakeTheFreeCore(t *testing.T) {
+	expectPauseAfter(t, 2, cpus{given: 4, alone: 4, cores: 64})
+}
+
+func TestExtraWorkWithNoQuotaGivesWayToTheCallThatWouldTakeTheLastCore(t *testing.T) {
+	expectPauseAfter(t, 3, cpus{given: math.Inf(1), alone: math.Inf(1), cores: 4})
+}
+
+// expectPauseAfter has a job on four cores run beside so many baseline calls, and give way to the next.
+func expectPauseAfter(t *testing.T, calls int, has cpus) {
 	started := make(chan (<-chan struct{}))
 	g := leasedGateOf(t, 4, func(ctx context.Context) error {
 		preempted := Preempted(ctx)
@@ -152,20 +162,22 @@ func TestExtraWorkGivesWayToTheCallThatWouldTakeTheFreeCore(t *testing.T) {
 		<-preempted
 		return Yield(ctx)
 	})
+	g.resize(4, has)
 	c := connect(t, g)
 	c.start(1)
 	preempted := <-started
-	defer g.Baseline().End()
-	defer g.Baseline().End()
+	for range calls {
+		defer g.Baseline().End()
+	}
 	g.step(g.sched.Advance)
 	select {
 	case <-preempted:
-		t.Fatal("the job was paused with two cores idle")
+		t.Fatalf("the job was paused beside %d calls", calls)
 	default:
 	}
-	third := g.Baseline()
+	next := g.Baseline()
 	<-preempted
-	third.End()
+	next.End()
 	c.reply()
 }
 

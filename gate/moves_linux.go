@@ -1,6 +1,8 @@
 package gate
 
 import (
+	"bytes"
+	"os"
 	"runtime"
 
 	"golang.org/x/sys/unix"
@@ -16,9 +18,9 @@ type linuxThreads struct {
 	after unix.CPUSet
 }
 
-// spreaderFor returns nil under a seccomp filter, which might answer sched_setaffinity by killing the process.
+// spreaderFor returns nil if there may be a seccomp filter, which might answer sched_setaffinity by killing the process.
 func spreaderFor(numbers []int) *spreader {
-	if mode, err := unix.PrctlRetInt(unix.PR_GET_SECCOMP, 0, 0, 0, 0); err != nil || mode != 0 {
+	if status, _ := os.ReadFile("/proc/self/status"); !bytes.Contains(status, []byte("\nSeccomp:\t0\n")) {
 		return nil
 	}
 	t := new(linuxThreads)
