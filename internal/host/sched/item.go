@@ -22,6 +22,9 @@ type item struct {
 	movedAt   mono.Time      // when it was last seen to get CPU, on a host with a Sight
 	call      *capacity.Call // nil unless the Scheduler has a server
 
+	// These are its places in the heaps, while it is waiting.
+	urgentAt, cheapAt int
+
 	ran                              time.Duration
 	started, running, stuck, aborted bool
 }
@@ -40,6 +43,11 @@ func wellFormed(j *pb.Job) bool {
 }
 
 func (it *item) left() time.Duration { return max(0, it.cost-it.ran) }
+
+// startBy is the last time at which it is worth starting or resuming.
+func (it *item) startBy() mono.Time { return it.finishBy.Add(-max(it.left()-window(it.SlackNs), 0)) }
+
+func (it *item) mayGetStuck() bool { return !it.stuck && it.PatienceNs > 0 }
 
 // owes is left, but a job that has overrun is not counted on to end at once.
 func (it *item) owes() time.Duration { return max(it.left(), it.ran-it.cost) }

@@ -3,7 +3,6 @@ package sched
 import (
 	"cmp"
 	"slices"
-	"sort"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
@@ -16,26 +15,29 @@ func (s *Scheduler) take(now mono.Time, l *lane, m *pb.Job) {
 	s.news.interest, s.news.sole = now.Add(interestFor), m.Sole
 	j := &item{Job: m, key: Key{l.id, m.Id}, lane: l, finishBy: min(max(mono.Time(m.FinishBy), 0), now.Add(maxWindow))}
 	intake := s.intake(now)
-	if m.Pool != s.cfg.Pool || m.Shard != s.cfg.Shard || !wellFormed(m) || s.health.shuns(now, m.Plan) ||
+	if m.Pool != s.cfg.Pool || m.Shard != s.cfg.Shard || !wellFormed(m) || s.health.shuns(now, m.Plan) || s.grant.Stops(m.Plan, m.Zone) ||
 		intake == pb.Intake_INTAKE_NONE || intake == pb.Intake_INTAKE_BEGUN && !m.Begun || !s.canDraw(now, j) {
 		s.refuse(j)
 		return
 	}
 	j.cost = s.expect(now, j)
-	at := sort.Search(len(s.jobs), func(i int) bool { return s.jobs[i].Rank > m.Rank })
-	if at < s.head {
-		s.head++
-	}
-	if s.jobs = slices.Insert(s.jobs, at, j); len(s.jobs) <= MaxHeld*s.cfg.Cores {
+	if s.insert(j); len(s.jobs) <= MaxHeld*s.cfg.Cores {
 		return
 	}
-	for _, other := range s.jobs {
-		if !other.started && other.Priority < j.Priority {
-			j = other
-		}
+	if cheapest := s.waiting.cheap.first(); cheapest.Priority < j.Priority {
+		j = cheapest
 	}
 	s.refuse(j)
-	s.jobs = slices.DeleteFunc(s.jobs, func(other *item) bool { return other == j })
+	s.withdraw(j)
+}
+
+// cancel ends a job, if it is here.
+func (s *Scheduler) cancel(k Key) {
+	if j := s.waiting.byKey[k]; j != nil {
+		s.withdraw(j)
+	} else if at := slices.IndexFunc(s.started(), func(j *item) bool { return j.key == k }); at >= 0 {
+		s.abort(s.jobs[at])
+	}
 }
 
 func (s *Scheduler) refuse(j *item) {
@@ -102,6 +104,7 @@ func (s *Scheduler) abort(j *item) bool {
 		s.fx.Abort(j.key)
 	}
 	j.aborted = true
+	s.waiting.drop(j)
 	return !j.started
 }
 
@@ -126,7 +129,7 @@ func (s *Scheduler) runJobs(now mono.Time, free int) {
 		hasCore := s.pinned(j) || free > 0
 		giveUp := j.finishBy
 		if !j.running || !hasCore || s.leaveAt != 0 {
-			giveUp = giveUp.Add(-max(j.left()-window(j.SlackNs), 0))
+			giveUp = j.startBy()
 		}
 		if !hasCore {
 			giveUp = giveUp.Add(-backlog)
@@ -139,13 +142,14 @@ func (s *Scheduler) runJobs(now mono.Time, free int) {
 		if !s.pinned(j) {
 			free--
 		}
-		if patience := window(j.PatienceNs); !hasCore && !j.stuck && patience > 0 && s.ServesBaseline() && s.free() <= 0 && s.blockedFor(-free) > patience {
-			j.stuck = true
+		if !hasCore && j.mayGetStuck() && s.ServesBaseline() && s.free() <= 0 && s.blockedFor(-free) > window(j.PatienceNs) {
+			s.waiting.markStuck(j)
 			s.mention(j, &pb.FromGate{News: pb.JobNews_JOB_NEWS_STUCK})
 		}
 		s.setRunning(j, hasCore)
 		return false
 	})
+	s.refuseLate(now, backlog)
 	s.due(s.pauses.watch(now, slices.ContainsFunc(s.started(), (*item).paused)))
 	if slices.ContainsFunc(s.started(), func(j *item) bool { return j.running }) {
 		s.due(now.Add(pulse))
@@ -160,6 +164,7 @@ func (s *Scheduler) backlog() time.Duration {
 func (s *Scheduler) setRunning(j *item, run bool) {
 	switch {
 	case run && !j.running:
+		s.waiting.drop(j)
 		if j.started, j.running = true, true; s.server != nil {
 			s.server.Send(s.usage.at, j.call)
 		}

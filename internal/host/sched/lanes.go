@@ -63,7 +63,7 @@ func (s *Scheduler) Hear(now mono.Time, id uint64, m *pb.ToGate) {
 		s.health.blame(now, m.BlamePlan)
 	}
 	if m.Cancel != 0 {
-		s.jobs = slices.DeleteFunc(s.jobs, func(j *item) bool { return j.key == Key{id, m.Cancel} && s.abort(j) })
+		s.cancel(Key{id, m.Cancel})
 	}
 	l.see(m.Cancel) // A job that comes by way of its client may be later than its cancellation.
 	if m.Job != nil && l.see(m.Job.Id) {

@@ -148,11 +148,12 @@ func (s *Scheduler) owed(cores int) time.Duration {
 	}
 	if behind := len(s.jobs) - len(s.started()); behind > shortQueue && len(s.jobs) > cores+shortQueue {
 		// The first core is free about half a job before the mean one.
-		all := s.usual * time.Duration(behind)
+		usual := s.waiting.usualCost()
+		all := usual * time.Duration(behind)
 		for _, j := range s.started() {
 			all += j.owes()
 		}
-		return max(all-s.usual*time.Duration(cores-1)/2, 0) / time.Duration(cores)
+		return max(all-usual*time.Duration(cores-1)/2, 0) / time.Duration(cores)
 	}
 	for _, j := range s.jobs {
 		if left := j.owes(); len(ends) < cores {

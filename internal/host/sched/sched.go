@@ -8,6 +8,7 @@ package sched
 
 import (
 	"cmp"
+	"container/heap"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -115,6 +116,7 @@ func (s *Scheduler) Totals() Totals { return s.totals }
 func New(now mono.Time, cfg Config, fx Effects, m *meter.Gate) *Scheduler {
 	s := &Scheduler{cfg: cfg, fx: fx, meter: m, rand: rand.New(rand.NewPCG(cfg.Seed, 0)), next: Never}
 	s.load.cores, s.load.shared = int64(cfg.Cores), int64(cfg.Cores-max(cfg.KeepFree, 1))
+	s.waiting = newWaiting()
 	s.usage.at, s.report.since, s.starved.at = now, now, now
 	s.guard.share, s.garbage.share, s.courtesy.share = 1, 1, 1
 	if s.pauses = newPauses(cfg); cfg.Timed {
@@ -201,7 +203,7 @@ func (s *Scheduler) ownShare() float64 {
 // Grant takes a new lease.
 func (s *Scheduler) Grant(now mono.Time, g lease.Grant) {
 	s.account(now)
-	s.grant, s.sweepAt = g, now
+	s.grant, s.sweep = g, s.sweep || len(g.StoppedPlans)+len(g.StoppedZones) > 0
 	s.buckets.Set(now, g)
 	s.Advance(now)
 }
@@ -220,6 +222,7 @@ func (s *Scheduler) Reclaim(now mono.Time, notice time.Duration) {
 	for _, j := range s.jobs {
 		j.finishBy = min(j.finishBy, s.leaveAt)
 	}
+	heap.Init(&s.waiting.urgent)
 	s.Advance(now)
 }
 

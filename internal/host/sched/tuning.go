@@ -5,7 +5,7 @@ import "time"
 // MaxHeld limits the jobs that a gate holds for each core. Past it, the one of least value goes.
 const MaxHeld = 256
 
-// More than shortQueue waiting jobs are looked through only once in sweepEvery.
+// More than shortQueue waiting jobs are looked through only for those that are stuck behind baseline, once in sweepEvery.
 const shortQueue, sweepEvery = 16, time.Millisecond
 
 // maxPlans is how many plans' health is remembered.
