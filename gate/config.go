@@ -119,7 +119,7 @@ func (c *Config) surplus(workers int) float64 {
 const leastQuota = 1.5
 
 // host counts only whole CPUs of a quota, and keeps one of several free, since
-// extra work that uses the quota up gets baseline throttled too.
+// extra work that uses the quota up gets baseline throttled too. See size for a host that keeps none.
 func (c *Config) host(seed uint64, procs int, quota float64) sched.Config {
 	if c.Slots > 0 {
 		return sched.Config{Cores: c.Slots, KeepFree: c.KeepFree, Unsliced: true, Seed: seed}

@@ -103,7 +103,11 @@ func New(cfg Config) (*Gate, error) {
 	}
 	cfg.Pool, cfg.Cell = spelling.Key(cfg.Pool), spelling.Key(cfg.Cell)
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
-	procs, has := runtime.GOMAXPROCS(0), ownCPUs()
+	procs := runtime.GOMAXPROCS(0)
+	if cfg.Slots == 0 {
+		followCores(procs)
+	}
+	has := ownCPUs()
 	size := cfg.size(usable(procs), has)
 	g := &Gate{
 		cfg: cfg, host: size.beside, size: size,
@@ -133,9 +137,6 @@ func New(cfg Config) (*Gate, error) {
 	// On one core, collecting makes slices long, and the scheduler sees that by itself.
 	if procs > 1 && cfg.Cores != 1 && !g.host.Unsliced {
 		g.loops.Go(g.watchHeap)
-	}
-	if !g.host.Unsliced {
-		followCores(procs)
 	}
 	if cfg.Cores == 0 && !g.host.Unsliced {
 		g.loops.Go(g.followQuota)

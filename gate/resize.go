@@ -21,13 +21,15 @@ type cpus struct {
 	given, alone float64
 	// borrowed is set if they may be a neighbor's too, since the process was given none, or perhaps fewer.
 	borrowed bool
-	// cores is how many it may run on, or 0 if that is not known.
+	// cores is how many it may run on if its threads can move among them, and otherwise 0.
 	cores int
 }
 
 func ownCPUs() cpus {
 	has := cpusIn(os.DirFS("/"), os.Getenv("KUBERNETES_SERVICE_HOST") != "")
-	has.cores = countOwnCores()
+	if s := spreading.Load(); s != nil {
+		has.cores = len(s.cores)
+	}
 	return has
 }
 
@@ -83,7 +85,7 @@ type size struct {
 
 func (c *Config) size(procs int, has cpus) size {
 	s := size{has, c.host(0, procs, has.given), c.host(0, procs, has.alone)}
-	// A process that has been given every core that it may run on has no quota to use up.
+	// A process that has been given all its cores has no quota to use up, and can see that no two of its threads share one.
 	if c.Slots == 0 && has.cores > 0 && has.given >= float64(has.cores) {
 		s.beside.KeepFree, s.alone.KeepFree = 0, 0
 	}

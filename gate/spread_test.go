@@ -127,7 +127,7 @@ func TestAMoveThatIsSlowOrFailsLeavesTheMatterToTheKernelForAWhile(t *testing.T)
 	}
 }
 
-func TestOnlyAProcessThatCanUseUpAQuotaKeepsACoreFree(t *testing.T) {
+func TestOnlyAProcessThatHasItsCoresToItselfKeepsNoneFree(t *testing.T) {
 	none := math.Inf(1)
 	for _, c := range []struct {
 		what     string
@@ -139,7 +139,7 @@ func TestOnlyAProcessThatCanUseUpAQuotaKeepsACoreFree(t *testing.T) {
 		{"no quota", Config{}, none, 4, 0},
 		{"a quota, and as many cores of its own", Config{}, 4, 4, 0},
 		{"a quota on a larger machine", Config{}, 4, 64, 1},
-		{"a system that does not name its cores", Config{}, none, 0, 1},
+		{"threads that cannot move themselves", Config{}, none, 0, 1},
 		{"slots", Config{Slots: 4, KeepFree: 2}, none, 4, 2},
 	} {
 		host := c.cfg.size(4, cpus{given: c.given, alone: c.given, cores: c.cores}).beside

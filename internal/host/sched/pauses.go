@@ -107,7 +107,7 @@ func (p *pauses) allowed(now mono.Time, inFlight int) bool {
 
 // gaveUp notes that a paused job has run out of time, or was cancelled. A stall may end so before it is certain.
 func (p *pauses) gaveUp(now mono.Time, inFlight int) {
-	if p.watching && !p.stalled(leastStall, inFlight) {
+	if p.watching && !p.stalled(leastStall+cpuLag*time.Duration(p.cores-1), inFlight) {
 		p.gaveUpAt = now
 		p.forget()
 	}

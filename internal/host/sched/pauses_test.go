@@ -143,3 +143,71 @@ func TestAJobWhoseAnswerWaitsHasNoCoreAndNoCost(t *testing.T) {
 		t.Errorf("told %v, with totals of %+v", h.told, h.Totals())
 	}
 }
+
+// wideServer has four cores. It counts the time of three only at the kernel's ticks, as Linux does for threads other than the one that asks.
+type wideServer struct {
+	*host
+	used, counted time.Duration
+	id            uint64
+}
+
+func newWideServer(t *testing.T) *wideServer {
+	s := new(wideServer)
+	s.host = leased(t, Config{Cores: 4, CPU: func() time.Duration { return s.counted + (s.used-s.counted)/4 }})
+	return s
+}
+
+// crowdOut has four calls take a job's core, until a time has passed or the job is ended. It returns how long it was paused.
+func (s *wideServer) crowdOut(most time.Duration, blocked bool) (paused time.Duration) {
+	s.lease(1)
+	s.wait(100 * ms)
+	s.id, s.log, s.counted = s.id+1, nil, s.used
+	job := s.part(1, ms, time.Second)
+	job.Begun = true
+	s.start(s.id, job)
+	for range 4 {
+		s.arrive()
+	}
+	for ; paused < most && !s.jobs[0].aborted; paused += ms {
+		if !blocked {
+			s.used += 4 * ms
+		}
+		if (time.Duration(s.now)+ms)%cpuLag == 0 {
+			s.counted = s.used
+		}
+		s.wait(ms)
+	}
+	s.cancel(s.id)
+	s.done(s.id)
+	for range 4 {
+		s.leave()
+	}
+	return paused
+}
+
+func TestCPUTimeThatTheKernelHasYetToCountIsNoStall(t *testing.T) {
+	s := newWideServer(t)
+	for i := range 200 {
+		if want := time.Duration(1+i%11) * ms; s.crowdOut(want, false) != want {
+			t.Fatalf("job %d was ended", i)
+		}
+	}
+}
+
+func TestStallsOfAWideHostStayBeyondP99(t *testing.T) {
+	for _, cancelledAfter := range []time.Duration{5 * ms, time.Second} {
+		const rounds = 1000
+		s, stalls := newWideServer(t), 0
+		s.crowdOut(ms, false)
+		for range rounds {
+			if paused := s.crowdOut(cancelledAfter, true); paused > 6*ms {
+				t.Fatalf("calls waited %v", paused)
+			} else if paused > 0 {
+				stalls++
+			}
+		}
+		if stalls == 0 || stalls > rounds/callsPerStall+1 {
+			t.Errorf("calls were stalled in %d of %d rounds", stalls, rounds)
+		}
+	}
+}

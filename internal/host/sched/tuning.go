@@ -37,7 +37,8 @@ const (
 
 	// Stalls behind paused jobs may meet one baseline call in callsPerStall, which keeps them beyond p99.
 	callsPerStall, stallsSaved = 200, 4
-	// The kernel counts a running thread's time up to cpuLag late. A pause that ends with its job is judged from leastStall.
+	// The kernel counts the time of each running thread but the one that asks up to cpuLag late.
+	// A pause that ends with its job is judged from leastStall beyond that.
 	cpuLag, leastStall, stallCheck = 4 * time.Millisecond, time.Millisecond, 2 * time.Millisecond
 	// Baseline that is idle by itself must be so for stallSpread times as long as usual, going by about idleMemory calls.
 	stallSpread, idleMemory = 6, 200.0
