@@ -103,13 +103,19 @@ func New(cfg Config) (*Gate, error) {
 	}
 	cfg.Pool, cfg.Cell = spelling.Key(cfg.Pool), spelling.Key(cfg.Cell)
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
-	procs, has := runtime.GOMAXPROCS(0), ownCPUs()
+	procs := runtime.GOMAXPROCS(0)
+	if cfg.Slots == 0 {
+		followCores(procs)
+	}
+	has := ownCPUs()
+	size := cfg.size(usable(procs), has)
 	g := &Gate{
-		cfg: cfg, host: cfg.host(rand.Uint64(), usable(procs), has.given), size: cfg.size(usable(procs), has),
+		cfg: cfg, host: size.beside, size: size,
 		addr: cmp.Or(cfg.Advertise, listener.Addr().String()), meter: meter.NewGate(),
 		wake: wait.NewSignal(), closed: make(chan struct{}), timer: time.NewTimer(0), sleep: time.Sleep,
 		lanes: map[uint64]*dispatcher{}, jobs: map[sched.Key]*job{},
 	}
+	g.host.Seed = rand.Uint64()
 	g.procs.Store(int64(procs))
 	g.runners.next, g.runners.closed = make(chan func()), g.closed
 	g.host.ID, g.host.Pool, g.host.Shard, g.host.Version = rand.Uint64()|1, cfg.Pool, cfg.Shard, cfg.Version
@@ -263,8 +269,11 @@ func (g *Gate) stepLocked(f func(now mono.Time)) {
 	}
 }
 
-// nudge has the scheduler advanced soon, on another goroutine.
-func (g *Gate) nudge() { g.wake.Raise() }
+// nudge has the scheduler advanced soon, on another goroutine. If the dispatcher finds no P, that is a job's at its next Yield.
+func (g *Gate) nudge() {
+	g.next.Store(0)
+	g.wake.Raise()
+}
 
 func (g *Gate) dispatch() {
 	for {

@@ -21,9 +21,17 @@ type cpus struct {
 	given, alone float64
 	// borrowed is set if they may be a neighbor's too, since the process was given none, or perhaps fewer.
 	borrowed bool
+	// cores is how many it may run on if its threads can move among them, and otherwise 0.
+	cores int
 }
 
-func ownCPUs() cpus { return cpusIn(os.DirFS("/"), os.Getenv("KUBERNETES_SERVICE_HOST") != "") }
+func ownCPUs() cpus {
+	has := cpusIn(os.DirFS("/"), os.Getenv("KUBERNETES_SERVICE_HOST") != "")
+	if s := spreading.Load(); s != nil {
+		has.cores = len(s.cores)
+	}
+	return has
+}
 
 func cpusIn(root fs.FS, inKubernetes bool) cpus {
 	given, quota := cpusGiven(root, inKubernetes), owncpu.Quota(root)
@@ -48,6 +56,7 @@ func (g *Gate) followQuota() {
 				watchesHeap = true
 				g.loops.Go(g.watchHeap)
 			}
+			followCores(procs)
 			g.resize(usable(procs), ownCPUs())
 		case <-g.closed:
 			return
@@ -75,7 +84,12 @@ type size struct {
 }
 
 func (c *Config) size(procs int, has cpus) size {
-	return size{has, c.host(0, procs, has.given), c.host(0, procs, has.alone)}
+	s := size{has, c.host(0, procs, has.given), c.host(0, procs, has.alone)}
+	// A process that has been given all its cores has no quota to use up, and can see that no two of its threads share one.
+	if c.Slots == 0 && has.cores > 0 && has.given >= float64(has.cores) {
+		s.beside.KeepFree, s.alone.KeepFree = 0, 0
+	}
+	return s
 }
 
 // fitLocked gives the scheduler the size that applies now.
