@@ -34,22 +34,22 @@ func (t *Trial) seekHold(tossed arm) {
 		case s.unheard >= second:
 		case s.kind == loss && doubt > lossHoldFrom:
 			h.forLoss = min(h.forLoss, max(lossNoises*s.suspect.noise/s.suspect.size, firstLevel))
-		case s.kind != loss && s.say == 1 && doubt > tests[0].from:
-			if feared = true; !s.now.paused && s.now.noise > 0 {
+		case s.kind != loss && s.say == 1 && (doubt > tests[0].from || h.forLatency < 1):
+			if feared = feared || doubt > tests[0].from; !s.now.paused && s.now.noise > 0 {
 				over := s.now.level - max(s.watch.usual, slices.Min(s.watch.latest[:]))
-				excess = max(excess, math.Expm1(over)/math.Expm1(max(leastVisible, visibleNoises*s.suspect.noise)))
+				excess = max(excess, math.Expm1(over)/math.Expm1(max(leastVisible, visibleNoises*s.forecast.noticeable(0))))
 			}
 		}
 	}
 	// Only a slice that had work moves it, and from the dose of that slice, since later ones are not yet read.
 	switch dose := t.work.dose(); {
 	case t.breaker.open:
-		h.forLatency, h.near = firstLevel, false
-	case !feared && !h.near:
+		h.forLatency, h.near = leastHold, false
+	case t.breaker.excused > 0 && !feared: // The trouble has outlasted the breaker.
 		h.forLatency = 1
-	case tossed != allOn || dose < firstLevel/2:
+	case tossed != allOn || dose < leastHold/2:
 	case excess > 1:
-		h.forLatency, h.near = min(h.forLatency, max(dose/min(excess, farRung), firstLevel)), true
+		h.forLatency, h.near = min(h.forLatency, max(dose/min(excess, farRung), leastHold)), true
 	case h.near && feared:
 		h.forLatency = min(max(h.forLatency, dose*nearRung), 1)
 	default:

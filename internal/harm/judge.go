@@ -87,7 +87,9 @@ func (t *Trial) convict(s *signal, suspect suspicion) {
 	evidence := fmt.Sprintf("In %d turns chosen by a coin, %s with this work than without, at odds of %.0f to 1 against chance.", s.bet.tosses, what, s.bet.gain)
 	// Under a hold the harm was found at a share of the levels, and was larger there than that share of the whole.
 	hold, size := t.hold.share(), suspect.size*t.hold.share()
+	pulsed := 1.0
 	if t.hold.near {
+		pulsed = pulsedBy
 		size = max(size, leastVisible)
 	}
 	share := max(hold*min(harmless/size, mildestCut), deepestCut*hold)
@@ -98,7 +100,7 @@ func (t *Trial) convict(s *signal, suspect suspicion) {
 			guilt = 1
 		}
 		if guilt > leastGuilt {
-			p.convict(share, hold, min(guilt/likelyGuilt, 1), evidence)
+			p.convict(share, hold*pulsed, min(guilt/likelyGuilt, 1), evidence)
 		}
 	}
 	t.verdicts, t.tired, t.hold = t.verdicts+1, 0, released()

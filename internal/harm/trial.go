@@ -85,9 +85,9 @@ func (t *Trial) Observe(r Reading, next int64) (changed bool) {
 	t.followBets(phase, tossed)
 	t.work.do(phase, tossed)
 	t.believe()
-	t.work.endSlice()
 	convicted := t.judge()
 	t.seekHold(tossed)
+	t.work.endSlice()
 	t.pay(phase)
 	return t.plan(max(next, r.Slice+1), convicted) || changed
 }

@@ -160,12 +160,13 @@ func (w *work) expose(before []float64, phase *Phase, a arm) []float64 {
 	return after
 }
 
-// dose is the share of the work that it could have had which the present slice had.
+// dose is the share of the levels that the present slice had, whoever held the rest back.
 func (w *work) dose() float64 {
-	if len(w.sets) == 0 {
-		return 0
+	var whole float64
+	for _, p := range w.plans {
+		whole += p.wanted * p.Level
 	}
-	return ratio(w.exposures[0], w.sets[0].steady)
+	return ratio(w.done, whole)
 }
 
 // running reports whether the present slice had most of the work that it could have had.
