@@ -50,7 +50,9 @@ func (p *plan) follow() {
 
 // convict leaves a plan some share of its level. It was found to harm at the share hold.
 func (p *plan) convict(share, hold, patience float64, evidence string) {
-	patience *= math.Exp2(float64(min(p.Strikes, mostDoublings)))
+	if share < mildShare { // A mild relapse does too little harm to be worth a longer wait.
+		patience *= math.Exp2(float64(min(p.Strikes, mostDoublings)))
+	}
 	p.Harmful, p.Level, p.Evidence = max(p.Level*hold, leastLevel), max(p.Level*share, leastLevel), evidence
 	p.Floor = p.Level
 	p.Strikes, p.Rest, p.Climb = p.Strikes+1, firstRest*patience, firstClimb*patience
@@ -74,7 +76,7 @@ func (p *plan) grow(pace float64, doubted bool) {
 	case p.Level < 1.25*p.Harmful:
 		p.Level += p.Harmful / p.Climb
 	case p.Strikes > 0:
-		p.Level *= math.Exp2(4 / p.Climb)
+		p.Level *= math.Exp2(pastDoublings / p.Climb)
 	default:
 		p.Level += max(pace, 0) / startTakes
 	}

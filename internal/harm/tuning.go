@@ -176,6 +176,8 @@ const (
 	// A convicted plan rests for firstRest, and then takes firstClimb to regain the harmful level. Each repeat doubles both, up to mostDoublings times.
 	firstRest, firstClimb, mostDoublings = 20.0 * second, 60.0 * second, 4
 	longestWait                          = firstClimb * (1 << mostDoublings)
+	// A verdict that leaves mildShare of the level doubles nothing. Past the harmful level, a plan doubles pastDoublings times in as long as its climb.
+	mildShare, pastDoublings = 0.25, 8
 	// One whose guilt is under leastGuilt is spared, and one under likelyGuilt waits for less.
 	leastGuilt, likelyGuilt = 0.15, 0.7
 	// One that is growing back retreats when the doubt of it passes retreatFrom.
