@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/control/governor"
 	"github.com/lanternfeed/ebb/internal/control/trial"
 	coin "github.com/lanternfeed/ebb/internal/harm"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -41,7 +42,9 @@ func (c *Cell) runTrial(h *harm) {
 		return
 	}
 	var losses []coin.Loss
-	if usual, ok := c.usualStolen(); ok {
+	usual, known := c.usualStolen()
+	t.Yield(usual < leastStolen && slices.ContainsFunc(h.terms.GetCuts(), governor.IsTest))
+	if known {
 		c.shareStolen(t, usual)
 		losses = []coin.Loss{{Name: "the time that hypervisors take from reserved hosts", Share: usual}}
 	}

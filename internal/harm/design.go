@@ -34,7 +34,7 @@ func (t *Trial) design(now *Phase) Phase {
 		} else {
 			from += (test.tiredFrom - from) * min(t.tired/mostTired, 1)
 		}
-		if t.broke || settles < from || settles < settlesMost*doubt && t.hold.forLatency == 1 {
+		if t.broke || t.yields || settles < from || settles < settlesMost*doubt && t.hold.forLatency == 1 {
 			continue
 		}
 		p.Length, p.Off = int64(test.length), test.off

@@ -21,7 +21,7 @@ func (h *hold) share() float64 { return min(h.forLatency, h.forLoss) }
 
 // seekHold takes a slice. A scope with no breaker hears too late to seek, and leaves that to those that have one.
 func (t *Trial) seekHold(tossed arm) {
-	if !t.cfg.Breaker || t.broke {
+	if !t.cfg.Breaker || t.broke || t.yields {
 		t.hold = released()
 		return
 	}
@@ -44,12 +44,12 @@ func (t *Trial) seekHold(tossed arm) {
 	// Only a slice that had work moves it, and from the dose of that slice, since later ones are not yet read.
 	switch dose := t.work.dose(); {
 	case t.breaker.open:
-		h.forLatency, h.near = leastHold, false
+		h.forLatency, h.near = firstLevel, false
 	case t.breaker.excused > 0 && !feared: // The trouble has outlasted the breaker.
 		h.forLatency = 1
-	case tossed != allOn || dose < leastHold/2:
+	case tossed != allOn || dose < firstLevel/2:
 	case excess > 1:
-		h.forLatency, h.near = min(h.forLatency, max(dose/min(excess, farRung), leastHold)), true
+		h.forLatency, h.near = min(h.forLatency, max(dose/min(excess, farRung), firstLevel)), true
 	case h.near && feared:
 		h.forLatency = min(max(h.forLatency, dose*nearRung), 1)
 	default:

@@ -23,7 +23,7 @@ func (t *Trial) believe() {
 		if grew {
 			s.stake(&t.work, p.growth, 0, p.shapes)
 		}
-		if over := s.watch.trouble(); over > 0 && s.kind != loss && s.say == 1 && s.unheard < second && t.cfg.Breaker {
+		if over := s.watch.trouble(); over > 0 && s.kind != loss && s.say == 1 && s.unheard < second && t.cfg.Breaker && !t.yields {
 			trouble, drains, s.troubled = max(trouble, over), drains || s.watch.drains(), true
 		}
 	}
@@ -87,12 +87,13 @@ func (t *Trial) convict(s *signal, suspect suspicion) {
 	evidence := fmt.Sprintf("In %d turns chosen by a coin, %s with this work than without, at odds of %.0f to 1 against chance.", s.bet.tosses, what, s.bet.gain)
 	// Under a hold the harm was found at a share of the levels, and was larger there than that share of the whole.
 	hold, size := t.hold.share(), suspect.size*t.hold.share()
-	pulsed := 1.0
 	if t.hold.near {
-		pulsed = pulsedBy
 		size = max(size, leastVisible)
 	}
 	share := max(hold*min(harmless/size, mildestCut), deepestCut*hold)
+	if t.hold.near { // It ran in about half of the slices.
+		hold /= 2
+	}
 	for i, p := range t.work.plans {
 		// Gross harm is convicted in a few tosses, which are too few to clear a plan that uses baseline's hosts.
 		guilt := suspect.guilt[i]
@@ -100,7 +101,7 @@ func (t *Trial) convict(s *signal, suspect suspicion) {
 			guilt = 1
 		}
 		if guilt > leastGuilt {
-			p.convict(share, hold*pulsed, min(guilt/likelyGuilt, 1), evidence)
+			p.convict(share, hold, min(guilt/likelyGuilt, 1), evidence)
 		}
 	}
 	t.verdicts, t.tired, t.hold = t.verdicts+1, 0, released()

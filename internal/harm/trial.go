@@ -38,7 +38,8 @@ type Trial struct {
 	// The purse pays for bets, credit for tests, and symptoms for each that raises the odds.
 	purse, credit, symptoms float64
 	// broke is set from when credit runs out until there is enough for a test.
-	broke bool
+	broke  bool
+	yields bool
 	// tired is the share of the work that tests have lately lost.
 	tired float64
 	hold  hold
@@ -99,9 +100,13 @@ func (t *Trial) restart() {
 	}
 }
 
+// Yield says whether someone else is testing the same work, by stopping it and bringing it back. The trial then keeps
+// to its routine, since each would take the other's pauses for a sign that the work does no harm.
+func (t *Trial) Yield(yields bool) { t.yields = yields }
+
 // Testing reports whether the trial is doing more than its routine, or holds a convicted plan back.
 func (t *Trial) Testing() bool {
-	return t.schedule.Phases[len(t.schedule.Phases)-1].Off > t.cfg.Routine || slices.ContainsFunc(t.work.plans, func(p *plan) bool { return p.Strikes > 0 })
+	return t.yields || t.schedule.Phases[len(t.schedule.Phases)-1].Off > t.cfg.Routine || slices.ContainsFunc(t.work.plans, func(p *plan) bool { return p.Strikes > 0 })
 }
 
 // Verdicts counts the convictions so far.

@@ -142,9 +142,6 @@ const (
 const (
 	// Latency is tested at a level that makes its effect leastVisible, or visibleNoises of the noise.
 	leastVisible, visibleNoises = 0.4, 2.0
-	// The breaker leaves the share leastHold of the levels.
-	pulsedBy  = 0.5
-	leastHold = 1.0 / 8
 	// A dose that shows nothing is followed by farRung times as much, or by nearRung times once one has shown.
 	farRung, nearRung = 2.5, 1.6
 	// With a doubt over lossHoldFrom, a loss is tested at a level that would make it lossNoises of the noise. That doubles in lossHoldDoubles at most.

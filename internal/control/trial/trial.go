@@ -87,7 +87,7 @@ func (r *Runner) Advance(unixMs int64, losses []harm.Loss) (changed bool) {
 		changed = r.trial.Observe(r.read(r.next), arrives+1) || changed
 		r.holdMs *= 0.98
 	}
-	if changed {
+	if changed = changed || r.trial.Testing() != r.terms.Testing; changed {
 		r.publish()
 	}
 	return changed
@@ -147,6 +147,9 @@ func (r *Runner) publish() {
 		r.terms.Phases = append(r.terms.Phases, phase)
 	}
 }
+
+// Yield is [harm.Trial.Yield].
+func (r *Runner) Yield(yields bool) { r.trial.Yield(yields) }
 
 // Terms returns the same pointer until they change.
 func (r *Runner) Terms() *pb.Trial { return r.terms }
