@@ -52,13 +52,16 @@ func TestGrossHarmIsConvictedAtASmallShareOfTheWork(t *testing.T) {
 }
 
 func TestASlowdownBesideAPauseOfTheMachineTripsNoBreaker(t *testing.T) {
-	kept := func(stolen float64) float64 {
+	trips := func(stolen float64) (tripped bool) {
 		b := settledBench(1)
-		b.run(1, func(float64) (float64, float64) { return 1.5, stolen })
-		return mean(b.run(1, func(float64) (float64, float64) { return 0, 0 }))
+		b.run(2, func(float64) (float64, float64) {
+			tripped = tripped || slices.ContainsFunc(b.Schedule().Phases, func(p harm.Phase) bool { return p.Off == 1 })
+			return 1.5, stolen
+		})
+		return tripped
 	}
-	if paused, unexplained := kept(0.05), kept(0); paused < 1 || unexplained > 0.2 {
-		t.Errorf("the next second kept %.2f of its work after a pause, and %.2f after a slowdown with none", paused, unexplained)
+	if paused, unexplained := trips(0.1), trips(0); paused || !unexplained {
+		t.Errorf("the breaker tripped: %v beside a pause, and %v with none", paused, unexplained)
 	}
 }
 

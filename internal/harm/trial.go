@@ -40,6 +40,8 @@ type Trial struct {
 	// broke is set from when credit runs out until there is enough for a test.
 	broke  bool
 	yields bool
+	// unsettled is the slices for which the scope still counts as testing, after gross trouble.
+	unsettled float64
 	// tired is the share of the work that tests have lately lost.
 	tired float64
 	hold  hold
@@ -88,6 +90,9 @@ func (t *Trial) Observe(r Reading, next int64) (changed bool) {
 	t.believe()
 	convicted := t.judge()
 	t.seekHold(tossed)
+	if t.unsettled--; t.cfg.Breaker && (t.breaker.open || t.yields) {
+		t.unsettled = unsettledFor
+	}
 	t.work.endSlice()
 	t.pay(phase)
 	return t.plan(max(next, r.Slice+1), convicted) || changed
@@ -104,9 +109,9 @@ func (t *Trial) restart() {
 // to its routine, since each would take the other's pauses for a sign that the work does no harm.
 func (t *Trial) Yield(yields bool) { t.yields = yields }
 
-// Testing reports whether the trial is doing more than its routine, or holds a convicted plan back.
+// Testing reports whether the trial is doing more than its routine, has lately had gross trouble, or holds a convicted plan back.
 func (t *Trial) Testing() bool {
-	return t.yields || t.schedule.Phases[len(t.schedule.Phases)-1].Off > t.cfg.Routine || slices.ContainsFunc(t.work.plans, func(p *plan) bool { return p.Strikes > 0 })
+	return t.yields || t.unsettled > 0 || t.schedule.Phases[len(t.schedule.Phases)-1].Off > t.cfg.Routine || slices.ContainsFunc(t.work.plans, func(p *plan) bool { return p.Strikes > 0 })
 }
 
 // Verdicts counts the convictions so far.

@@ -188,6 +188,8 @@ const (
 	gross, grossSigmas = math.Ln2, 6.5
 	// It stays open for at least leastOpen unless the trouble ends, and for longer while a queue drains. It takes takesHold to be seen to act.
 	leastOpen, takesHold = 10.0, 3.0
+	// Its scope is left out of the fleet's trial for unsettledFor after it has closed.
+	unsettledFor = 10.0 * second
 	// It is open for at most mostOpen, and then for the share openRate of the time.
 	mostOpen, openRate = 12.0 * second, 0.03
 )

@@ -21,6 +21,8 @@ const (
 	fleetRoutine = 0.01
 	// After a longer pause, or a step of the clock, the slices between are not read.
 	longestPause = 25
+	// When leastRise more of the requests are in cells that test, the fleet waits for giveWayFor slices, at most once in giveWayEvery.
+	leastRise, giveWayFor, giveWayEvery = 0.03, 10, 30
 	// A plan that is cheap at the gates may be dear to something that has none.
 	leastCostMs = 1
 )
@@ -38,6 +40,8 @@ type Runner struct {
 	losses map[int64][]harm.Loss
 	// testing is the share of recent requests whose cells were testing.
 	testing float64
+	// gaveWay is the slice at which the fleet last began to wait for cells.
+	gaveWay int64
 	terms   *pb.Trial
 	plans   map[string]*followed
 	// promises is nil in a cell.
@@ -99,7 +103,9 @@ func (r *Runner) read(slice int64) harm.Reading {
 	s, all := r.inbox.Take(slice)
 	r.promises.observe(r.trial.Schedule(), all)
 	if all.Requests > 0 {
-		r.testing += 0.3 * (1 - float64(s.Requests)/float64(all.Requests) - r.testing)
+		rise := 1 - float64(s.Requests)/float64(all.Requests) - r.testing
+		r.testing += 0.3 * rise
+		r.giveWay(slice, rise)
 	}
 	if r.testing > 0.5 {
 		s = all
@@ -121,6 +127,18 @@ func (r *Runner) read(slice int64) harm.Reading {
 		reading.Endpoints = append(reading.Endpoints, harm.Endpoint{Name: e.Name, Times: meter.TimesOf(e.Times), Failed: float64(e.Failed), Sizes: e.Sizes, LogSizes: e.LogSizes})
 	}
 	return reading
+}
+
+// giveWay keeps the fleet from testing for what a few cells have just begun to test themselves. Their first slow
+// requests were counted before they said so. If the others are as before, the doubt passes meanwhile.
+func (r *Runner) giveWay(slice int64, rise float64) {
+	if r.promises == nil {
+		return
+	}
+	if since := slice - r.gaveWay; rise > leastRise && (since > giveWayEvery || since < 0) {
+		r.gaveWay = slice
+	}
+	r.trial.Yield(slice-r.gaveWay < giveWayFor && r.testing < 0.5)
 }
 
 // lossesOf takes each peak from the later readings too, since a pause shows in them only after it has ended.
