@@ -42,9 +42,8 @@ func (c *Cell) runTrial(h *harm) {
 		return
 	}
 	var losses []coin.Loss
-	usual, known := c.usualStolen()
-	t.Yield(usual < leastStolen && slices.ContainsFunc(h.terms.GetCuts(), governor.IsTest))
-	if known {
+	t.SetRival(h.probes())
+	if usual, known := c.usualStolen(); known {
 		c.shareStolen(t, usual)
 		losses = []coin.Loss{{Name: "the time that hypervisors take from reserved hosts", Share: usual}}
 	}
@@ -54,6 +53,17 @@ func (c *Cell) runTrial(h *harm) {
 		terms.Trial, terms.Verdicts = t.Terms(), c.verdicts(t)
 		c.announce(h, terms)
 	}
+}
+
+// probes says what the governor's are doing. Where hosts lose time, they leave slowdowns to the trial.
+func (h *harm) probes() coin.Rival {
+	switch {
+	case h.scope.Shaky():
+		return coin.NoRival
+	case slices.ContainsFunc(h.terms.GetCuts(), governor.IsTest):
+		return coin.RivalTesting
+	}
+	return coin.RivalReady
 }
 
 func (c *Cell) verdicts(t *cellTrial) []*pb.CutStatus {

@@ -44,7 +44,8 @@ func (t *Trial) seekHold(tossed arm) {
 	// Only a slice that had work moves it, and from the dose of that slice, since later ones are not yet read.
 	switch dose := t.work.dose(); {
 	case t.breaker.open:
-		h.forLatency, h.near = firstLevel, false
+		// The longer a queue takes to drain, beside the moment that it had to fill, the less room it has.
+		h.forLatency, h.near = max(takesHold/max(t.breaker.age+1, takesHold)/2, firstLevel), false
 	case t.breaker.excused > 0 && !feared: // The trouble has outlasted the breaker.
 		h.forLatency = 1
 	case tossed != allOn || dose < firstLevel/2:

@@ -67,13 +67,21 @@ func TestASlowdownBesideAPauseOfTheMachineTripsNoBreaker(t *testing.T) {
 
 func TestATrialThatYieldsStopsNothingUntilItResumes(t *testing.T) {
 	b := settledBench(1)
-	b.Yield(true)
+	b.SetRival(harm.RivalTesting)
 	if doses := b.run(2, steep); slices.Min(doses) < 1 || !b.Testing() {
 		t.Errorf("the doses were %.2f", doses)
 	}
-	b.Yield(false)
+	b.SetRival(harm.NoRival)
 	if b.run(10, steep); b.Verdicts() == 0 {
 		t.Error("there is no verdict")
+	}
+}
+
+func TestARivalThatNeverBeginsDelaysTheBreakerByTwoSeconds(t *testing.T) {
+	b := settledBench(1)
+	b.SetRival(harm.RivalReady)
+	if doses := b.run(10, steep); slices.Min(doses[:2*harmtest.PerSecond]) < 1 || slices.Max(doses[3*harmtest.PerSecond:]) > 0.35 || b.Verdicts() == 0 {
+		t.Errorf("there were %d verdicts, and the doses were %.2f", b.Verdicts(), doses)
 	}
 }
 

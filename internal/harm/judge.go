@@ -8,7 +8,7 @@ import (
 // believe moves the odds, by the slice's evidence and by its symptoms.
 func (t *Trial) believe() {
 	grew, trust := t.work.grew(), min(t.symptoms, 1)
-	var some, drains bool
+	var some, steep, drains bool
 	var trouble float64
 	for _, s := range t.signals {
 		p := &priors[s.kind]
@@ -18,17 +18,23 @@ func (t *Trial) believe() {
 				shares = lastingShapes
 			}
 			s.stake(&t.work, trust*p.symptom, rise, shares)
-			some = true
+			some, steep = true, steep || rise > steepFrom && s.kind != loss
+		}
+		if s.kind != loss && s.watch.passed() && t.hold.forLatency == 1 { // Under a hold it would pass anyway.
+			s.odds.scale(passedOdds)
 		}
 		if grew {
 			s.stake(&t.work, p.growth, 0, p.shapes)
 		}
-		if over := s.watch.trouble(); over > 0 && s.kind != loss && s.say == 1 && s.unheard < second && t.cfg.Breaker && !t.yields {
+		if over := s.watch.trouble(); over > 0 && s.kind != loss && s.say == 1 && s.unheard < second && t.cfg.Breaker {
 			trouble, drains, s.troubled = max(trouble, over), drains || s.watch.drains(), true
 		}
 	}
 	if t.symptoms = min(t.symptoms+1/symptomEvery, mostSymptoms); some {
 		t.symptoms -= min(t.symptoms, 1) / 2
+	}
+	if t.yield(steep || trouble > 0); t.yields {
+		trouble = 0
 	}
 	cleared := t.breaker.advance(trouble, drains)
 	for _, s := range t.signals {

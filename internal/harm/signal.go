@@ -128,9 +128,6 @@ func (s *signal) observe(w *work) (rise float64, slow bool) {
 	if rise > 0 && view == 0 {
 		s.forecast.rebase()
 	}
-	if s.kind != loss && s.watch.passed() {
-		s.odds.scale(passedOdds)
-	}
 	return rise, view == len(viewSpans)-1
 }
 

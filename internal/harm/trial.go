@@ -38,8 +38,11 @@ type Trial struct {
 	// The purse pays for bets, credit for tests, and symptoms for each that raises the odds.
 	purse, credit, symptoms float64
 	// broke is set from when credit runs out until there is enough for a test.
-	broke  bool
+	broke bool
+	// yields is set while the trial keeps out of its rival's way. waited is the slices since it last let that go first.
+	rival  Rival
 	yields bool
+	waited float64
 	// unsettled is the slices for which the scope still counts as testing, after gross trouble.
 	unsettled float64
 	// tired is the share of the work that tests have lately lost.
@@ -55,7 +58,7 @@ type Trial struct {
 // New returns a trial that knows of no plans.
 func New(cfg Config) *Trial {
 	return &Trial{
-		cfg: cfg, hold: released(), purse: mostPurse, credit: mostCredit, symptoms: mostSymptoms, breaker: breaker{credit: mostOpen},
+		cfg: cfg, hold: released(), waited: waitsEvery, purse: mostPurse, credit: mostCredit, symptoms: mostSymptoms, breaker: breaker{credit: mostOpen},
 		schedule: Schedule{cfg.Seed, []Phase{{Length: 1, Off: cfg.Routine}}},
 	}
 }
@@ -90,9 +93,6 @@ func (t *Trial) Observe(r Reading, next int64) (changed bool) {
 	t.believe()
 	convicted := t.judge()
 	t.seekHold(tossed)
-	if t.unsettled--; t.cfg.Breaker && (t.breaker.open || t.yields) {
-		t.unsettled = unsettledFor
-	}
 	t.work.endSlice()
 	t.pay(phase)
 	return t.plan(max(next, r.Slice+1), convicted) || changed
@@ -104,10 +104,6 @@ func (t *Trial) restart() {
 		s.restart(&t.work)
 	}
 }
-
-// Yield says whether someone else is testing the same work, by stopping it and bringing it back. The trial then keeps
-// to its routine, since each would take the other's pauses for a sign that the work does no harm.
-func (t *Trial) Yield(yields bool) { t.yields = yields }
 
 // Testing reports whether the trial is doing more than its routine, has lately had gross trouble, or holds a convicted plan back.
 func (t *Trial) Testing() bool {

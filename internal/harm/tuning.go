@@ -190,6 +190,8 @@ const (
 	leastOpen, takesHold = 10.0, 3.0
 	// Its scope is left out of the fleet's trial for unsettledFor after it has closed.
 	unsettledFor = 10.0 * second
+	// After a rise of steepFrom, a rival that is ready may go first for waitsFor, at most once in waitsEvery.
+	steepFrom, waitsFor, waitsEvery = 0.25, 2.0 * second, 10.0 * second
 	// It is open for at most mostOpen, and then for the share openRate of the time.
 	mostOpen, openRate = 12.0 * second, 0.03
 )

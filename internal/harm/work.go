@@ -183,6 +183,11 @@ func (w *work) starting() bool {
 	return fresh > w.steady()/4
 }
 
+// whole reports whether every plan that is in use has its whole level.
+func (w *work) whole() bool {
+	return !slices.ContainsFunc(w.plans, func(p *plan) bool { return p.Level < 1 && p.lately > w.steady()/10 })
+}
+
 // grew reports whether there is much more work than there has lately been.
 func (w *work) grew() bool {
 	now := w.steady()

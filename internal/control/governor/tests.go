@@ -9,3 +9,6 @@ import (
 func IsTest(c *pb.CutStatus) bool {
 	return c.State == meter.Probing || c.State == stateNames[returning]
 }
+
+// Shaky reports whether hosts have lately lost so much time that no slowdown would bring a probe.
+func (s *Scope) Shaky() bool { return s.shaky > 0 }

@@ -138,7 +138,9 @@ func (r *Runner) giveWay(slice int64, rise float64) {
 	if since := slice - r.gaveWay; rise > leastRise && (since > giveWayEvery || since < 0) {
 		r.gaveWay = slice
 	}
-	r.trial.Yield(slice-r.gaveWay < giveWayFor && r.testing < 0.5)
+	if r.trial.SetRival(harm.NoRival); slice-r.gaveWay < giveWayFor && r.testing < 0.5 {
+		r.trial.SetRival(harm.RivalTesting)
+	}
 }
 
 // lossesOf takes each peak from the later readings too, since a pause shows in them only after it has ended.
@@ -166,8 +168,8 @@ func (r *Runner) publish() {
 	}
 }
 
-// Yield is [harm.Trial.Yield].
-func (r *Runner) Yield(yields bool) { r.trial.Yield(yields) }
+// SetRival is [harm.Trial.SetRival].
+func (r *Runner) SetRival(rival harm.Rival) { r.trial.SetRival(rival) }
 
 // Terms returns the same pointer until they change.
 func (r *Runner) Terms() *pb.Trial { return r.terms }
