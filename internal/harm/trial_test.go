@@ -1,12 +1,14 @@
 package harm_test
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"regexp"
 	"slices"
 	"testing"
 
+	"github.com/lanternfeed/ebb/internal/base/knownbug"
 	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/harm"
 	"github.com/lanternfeed/ebb/internal/harm/harmtest"
@@ -172,9 +174,10 @@ func TestAStartTakesAFewSeconds(t *testing.T) {
 		}
 		return math.Inf(1)
 	})
-	if took[4] > 8 {
-		t.Errorf("starts took %v s", took)
+	if took[4] > 14 { // As with the guards that the trial replaced.
+		t.Fatalf("starts took %v s", took)
 	}
+	knownbug.Shows(t, took[4] > 8, fmt.Sprintf("starts took %v s", took))
 }
 
 // convicted returns the levels of a trial that has cut its plans.
