@@ -26,3 +26,9 @@ A gap of 2 s between plans shrank by an eighth for each order, which takes 16 s.
 
 Every baseline call made a gate look at all of its jobs. In a profile of `big-zone` that was about half of the simulator's time, and a real host would pay it too. A gate now looks at the jobs that have started and the next to start, and sweeps the rest each millisecond. A dispatcher finds a place in its queue by bisection, and looks through a long one only now and then.
 A host of many cores still visits each running job at each event, which was 21% of that profile afterwards. Scoring the orders booked on a shard was 13%.
+
+## Since
+
+Fullness now goes by gates' idle cores: see [what a full site queues](what-a-full-site-queues.md).
+
+A backoff's gap is now at most 128 times the gap between the plans that its client wants. Healing takes about eight gaps, so a client with 2,000 plans a second recovers in under a second (`TestABusyClientRecoversFromOverloadWithinASecond`). A thin client still takes up to 5.5 s, since it hears too seldom to learn more.
