@@ -81,3 +81,8 @@ Zones run side by side and meet every virtual millisecond, so a pair takes about
 ```sh
 time ebb lab sim big-hosts --pairs 1 --no-more-pairs --out /tmp/big
 ```
+
+## Since gates move threads
+
+Wide hosts now keep no core free, in the simulator too. Its waits for the kernel's tick were not fitted again, so it understates them: `many-cores` gets 0.48, where one short real run got 0.59.
+With 2% of baseline's calls and 8% of jobs waiting, and 150 µs for each job, it gets 0.56, and with no waits 0.62. Neither matches the real replica and shard together.
