@@ -12,6 +12,11 @@ import (
 
 // besideNeighbor starts one job on a one-core gate. A thread on the same core calls turn until the test ends.
 func besideNeighbor(t *testing.T, turn func(), job func(context.Context) error) (*Gate, caller) {
+	return besideNeighborOn(t, 1, turn, job)
+}
+
+// besideNeighborOn is besideNeighbor for a gate that has a P for each of its cores, and keeps none free.
+func besideNeighborOn(t *testing.T, cores int, turn func(), job func(context.Context) error) (*Gate, caller) {
 	var core unix.CPUSet
 	here, _ := whereRunning()
 	core.Set(here)
@@ -19,15 +24,16 @@ func besideNeighbor(t *testing.T, turn func(), job func(context.Context) error) 
 		runtime.LockOSThread()
 		return unix.SchedSetaffinity(0, &core)
 	}
-	procs := runtime.GOMAXPROCS(1)
+	procs := runtime.GOMAXPROCS(cores)
 	t.Cleanup(func() { runtime.GOMAXPROCS(procs) })
-	g := leasedGate(t, func(ctx context.Context) error {
+	g := leasedGateOf(t, cores, func(ctx context.Context) error {
 		if err := pin(); err != nil {
 			return err
 		}
 		return job(ctx)
 	})
-	runtime.GOMAXPROCS(4) // The gate still takes there to be one, and the neighbor need not wait for a P.
+	g.resize(cores, cpus{given: float64(cores), alone: float64(cores), cores: cores})
+	runtime.GOMAXPROCS(4) // The gate still takes there to be fewer, and the neighbor need not wait for a P.
 	pinned := make(chan error)
 	go func() {
 		for pinned <- pin(); t.Context().Err() == nil; {
@@ -60,13 +66,21 @@ func TestExtraWorkOnOneCoreLetsAWaitingThreadRun(t *testing.T) {
 	}
 }
 
-func TestAOneCoreGateBacksOffFromABusyNeighbor(t *testing.T) {
-	g, _ := besideNeighbor(t, func() {}, func(ctx context.Context) (err error) {
+func TestAOneCoreGateBacksOffFromABusyNeighbor(t *testing.T) { expectBackOff(t, 1) }
+
+func TestAWideGateBacksOffFromABusyNeighborThatKeepsItsLastP(t *testing.T) { expectBackOff(t, 2) }
+
+// expectBackOff has baseline on all cores but the job's.
+func expectBackOff(t *testing.T, cores int) {
+	g, _ := besideNeighborOn(t, cores, func() {}, func(ctx context.Context) (err error) {
 		for err == nil && t.Context().Err() == nil {
 			err = Yield(ctx)
 		}
 		return err
 	})
+	for range cores - 1 {
+		defer g.Baseline().End()
+	}
 	for start := time.Now(); time.Since(start) < 20*time.Second; time.Sleep(10 * time.Millisecond) {
 		g.Baseline().End()
 		if share := g.Stats().Share; share > 0 && share < 1 {

@@ -90,3 +90,24 @@ func spin(origin time.Time, until time.Duration) time.Duration {
 		}
 	}
 }
+
+// BenchmarkYield is what a job on a wide host pays between two slices.
+func BenchmarkYield(b *testing.B) {
+	for _, host := range []string{"replica", "beside baseline"} {
+		b.Run(host, func(b *testing.B) {
+			g := leasedGateOf(b, runtime.GOMAXPROCS(0), func(ctx context.Context) (err error) {
+				for i := 0; i < b.N && err == nil; i++ {
+					err = Yield(ctx)
+				}
+				return err
+			})
+			if host != "replica" {
+				g.Baseline().End()
+			}
+			c := connect(b, g)
+			b.ResetTimer()
+			c.start(1)
+			c.reply()
+		})
+	}
+}

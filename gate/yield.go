@@ -59,15 +59,16 @@ func (j *job) giveWay(now mono.Time, slice time.Duration) {
 	if procs == 1 || !keepApart(now, true) {
 		yieldCore()
 	}
-	// With one P, baseline waited as long as the other thread ran.
-	if away := mono.Now().Sub(now); procs == 1 && sched.LongSlice(away) {
+	// With no P to spare, baseline waited as long as the other thread ran.
+	full := g.load.InFlight()+max(int(g.held.Load()), 1) >= procs
+	if away := mono.Now().Sub(now); full && sched.LongSlice(away) {
 		g.step(func(mono.Time) { g.sched.Slice(away) })
 	}
 	every := baselinePoll
 	if g.shared.Load() {
 		every = extraPoll
 	}
-	if g.load.InFlight()+max(int(g.held.Load()), 1) >= procs || allProcessors.filled(now, every, procs) {
+	if full || allProcessors.filled(now, every, procs) {
 		// Baseline lay unread through a slice of each goroutine that joined. Any more time may have been its own.
 		took, joined := netpoll.Poll(now, every)
 		if slice := min(took, time.Duration(joined)*usualSlice/time.Duration(procs)); sched.LongSlice(slice) {
