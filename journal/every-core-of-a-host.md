@@ -10,3 +10,89 @@ All real figures are from a 32-core AMD EPYC VM that ran nothing else, one pair 
 ```sh
 ebb lab run many-cores --duration 36 --seed 8101 --pairs 1 --no-more-pairs --out DIR   # --control-from DIR for later halves
 ```
+
+## 1. Threads that share a core
+
+This kernel often wakes a thread on a busy core while another is idle, and parts them at its next tick, up to 4 ms later. [Naps](threads-on-many-cores.md) ask it to choose again, and it may choose the same.
+Replicas took no naps at all, since they have no baseline to protect. That cost this one 0.3 to 0.5 of a core.
+
+| Build | Harvest | Median | p99, whole and worst window | The control's median and p99, ms | The replica's cores: delivered, used |
+|---|---|---|---|---|---|
+| 0.5 (b21539d9) | 0.396 | 1.16 | 1.01, 1.07 | 10.0, 28.1 | 2.29, 2.86 |
+| 0445f555 | 0.408 | 1.14 | 1.02, **1.30** | 10.0, 27.9 | 2.41, 2.97 |
+| No core kept free, and naps on the replica | 0.502 | 1.19 | 1.00, 1.05 | 9.9, 27.6 | 2.74, 3.31 |
+| One kept free, and a thread pushes the one that it displaced to an idle core | 0.441 | 1.14 | 1.00, 1.04 | 9.5, 25.8 | 2.81, 3.31 |
+| Pushes, and none kept free | 0.532 | 1.20 | 1.05, 1.09 | 9.6, 25.7 | 2.92, 3.45 |
+| Those, and baseline offers its core while another is idle | 0.548 | 1.20 | 1.04, 1.07 | 9.5, 25.6 | 2.90, 3.47 |
+
+A thread that is woken behind a running one never gets to `Yield`, so only an offer reveals it. Offers alone had made things worse, since both threads stayed.
+Parting threads makes the control 5 to 8% faster too, so the ratios overstate what users would see against 0.5.
+
+**Pushing was not shipped.** It narrows another thread's affinity for an instant, and a thread or process that this one starts just then keeps the one core for good.
+A thread that moves *itself* cannot meet that. It needs no guess either: a thread that runs during another's offer is certain to share the core. The [prototype](../bench/patches/push-threads.patch) is kept.
+
+These halves share one control, and all but the last have the bug of section 2 at its worst.
+
+| Variant | Harvest | Median | p99, whole and worst window | Replica, delivered |
+|---|---|---|---|---|
+| **Threads move themselves**; two halves that lost 5 to 6 s to the hypervisor | 0.537, 0.533 | 1.23, 1.21 | 1.05, 1.09; 1.04, 1.06 | 3.09 |
+| Pushes | 0.537 | 1.20 | 1.03, 1.08 | 3.06 |
+| Naps only | 0.552 | 1.21 | 1.06, **1.21** | 3.11 |
+| Every P stops for each poll of the network, as before | 0.524 | 1.18 | 1.02, 1.05 | 2.96 |
+| A poll before the scheduler hears that a core is free | 0.540 | 1.18 | 1.02, 1.05 | 3.16 |
+| Polls three times as often | 0.540 | 1.18 | 1.01, 1.05 | 3.17 |
+| Jobs do not act on baseline's arrival, so fewer are known to be paused | **0.586** | 1.19 | 1.02, 1.05 | 3.09 |
+
+The two kinds of polling gained nothing clear, and were dropped. Two more halves lost 230 s each to the hypervisor, and show nothing.
+
+**A bad window came back in one of the two halves with naps only.** Of its 110 slow requests, 61 were in the run's first 0.2 s. They lost their time on the hosts, unread for 12 ms and interrupted for 2, and not in the clients.
+None of the eleven quiet halves with moves or pushes had that. It fits threads that are still packed on few cores after an idle time, as [was seen before](threads-on-many-cores.md#that-was-not-enough). The raw files of the window of 2.5 are gone, so that it was the same is a guess.
+So a gate keeps no core free only where its threads can move: it has a P for each core, no quota under that, and no seccomp filter, which could kill it for the call.
+
+An offer can also go to a neighbor, who keeps the core for milliseconds. A loss of over 1 ms therefore stops offers and moves for 200 times as long, which bounds it at 0.5%. On the quiet VM, hosts rested so for up to a tenth of the time.
+A job that yields to a neighbor keeps its P meanwhile. Where that was the last P, the wait now counts as a long slice, as it did on one core.
+
+## 2. Stalls that were not there
+
+We had expected the last row above to be the worst. With every P busy, the goroutine that pauses jobs may not run for milliseconds, so jobs had been made to do its work. That cost 0.05, and deep plans were late half as often again.
+
+A gate [ends its paused jobs](bugs/bug-yield-under-a-lock.md) when baseline holds cores and uses no CPU, as behind a job's lock. But Linux counts the time of a process's *other* running threads only at its ticks.
+So when a job was cancelled after a pause of a millisecond or two, three quarters of baseline's time was missing, and that was taken for a stall. The gate then ended every job that lost its core, for the next 800 calls.
+One core has no other running thread, and the simulator does not make this check, so neither showed it. With the check patched in ([the patch](../bench/patches/simulated-stalls.patch)):
+
+| `ebb lab sim many-cores --duration 40 --seed 1`, no core kept free | Harvest | Deep replies |
+|---|---|---|
+| No check | 0.484 | 1,965 |
+| The check, with an exact count of CPU time | 0.495 | 1,898 |
+| With the kernel's late count | 0.446 | 479 |
+| **The same, allowing a tick for each other core** | 0.495 | 1,898 |
+
+On four cores, a stall of under about 4 ms that ends with its job is now seen only by the late call that it causes.
+
+This and section 1 are enough to explain why real runs fell 0.06 to 0.08 under the simulator. Its [waits for a tick](the-simulators-costs.md) were fitted to both.
+
+## 3. Broken windows on a quiet machine
+
+The window of 1.30 above was not the hosts'. Of its 189 slow requests, 71 were sent within 0.2 s, at 25.8 s. On average they lost 12 ms between a host's answer and the client's reading it, and 4.6 ms before they were picked up.
+
+So the clients' cores were sampled with `perf record -e cpu-clock -F 997 -g`, and clients logged each request that was picked up over 6 ms late. The treated half had four such stalls.
+Three, of 9 to 15 ms between 20 and 25 s, were mostly in Go's **sweeper**. The fourth had one sample, so that core was probably away.
+
+The sweeper gives way often, but is always ready to run again. With one P, Go then reads the network only every 10 ms, and a request needs four reads.
+The rig gives a process of 28 clients one P, and lets it gather 256 MiB of garbage. The three processes get there at about the same time, and sooner with extra work, so the control has no stall in that window.
+`go test ./lab/node -run '^$' -bench Unread` measures it with no Ebb.
+
+**This is not mended.** The SDK cannot make the runtime poll, and a second P for the clients would change the instrument in the treated half's favor, which needs a review.
+Nor does it explain the [windows of `mass-reclaim`](real-runs-of-0.6.md#the-two-unsettled-runs-of-06) whose requests queued on a few hosts while time was stolen. The one traced pair of `steady` lost 891 s to the hypervisor, and shows nothing.
+
+## 4. Long queues
+
+A gate looked through all its waiting jobs each millisecond, at each cancellation, and at each arrival once it was full. They are now indexed by name, by when they must start and by value.
+`go test ./internal/host/sched -run '^$' -bench AJobBeside`, one run on a busy machine, in µs for a job:
+
+| Waiting | 16 | 256 | 4,000 | 8,192 (full) |
+|---|---|---|---|---|
+| Before | 2.0 | 2.9 | 20 | 93 |
+| Now | 2.2 | 3.1 | 3.7 | 4.6 |
+
+A queue is still looked through once a millisecond while baseline fills the host and some job could be reported as stuck, and when the gate describes a server that queues or batches.
