@@ -35,6 +35,9 @@ func (o *Order) PartsOf(now mono.Time, stage, most int) int {
 }
 
 func (o *Order) parts(now mono.Time, most int, stages []choose.Stage) int {
+	if len(stages) == 0 { // A test's plan has none.
+		return 1
+	}
 	var longest, usual time.Duration
 	for _, st := range o.Plan.Stages {
 		usual += st.Cost
