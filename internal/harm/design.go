@@ -20,7 +20,7 @@ func (t *Trial) pay(p *Phase) {
 // design is the phase that suits the present doubt.
 func (t *Trial) design(now *Phase) Phase {
 	p := Phase{Length: 1, Off: t.cfg.Routine}
-	if t.cfg.Breaker && !t.broke && t.work.starting() {
+	if t.cfg.Breaker && !t.broke && t.work.starting() && t.readsTrends() {
 		p.Off = tests[0].off
 	}
 	doubt := t.worst.most()

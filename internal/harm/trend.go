@@ -1,5 +1,7 @@
 package harm
 
+import "slices"
+
 // A trend is the slope of a level against the work that each slice had. It paces new plans, and convicts nothing.
 // A queue that has begun to show is near its limit, and much more work could be added before that was beyond chance.
 type trend struct{ seen, work, level, xx, xy float64 }
@@ -32,4 +34,9 @@ func (t *Trial) pace() float64 {
 		return fleetPace * max(pace, 1.0/fleetPace)
 	}
 	return max(pace, -1)
+}
+
+// readsTrends reports whether some endpoint has the requests for a start's tosses to show anything.
+func (t *Trial) readsTrends() bool {
+	return slices.ContainsFunc(t.signals, func(s *signal) bool { return s.requests >= fullSay })
 }

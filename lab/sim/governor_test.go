@@ -31,7 +31,7 @@ expect:
 		t.Errorf("the check is %+v, and the guards are %+v", rep.Checks[0], rep.Guards)
 	}
 	for _, g := range rep.Guards {
-		if g.Where != "cell cell-0, endpoint home" {
+		if g.Where != "cell cell-0, endpoint home" && g.Where != "cell cell-0" { // The trial's cuts hold on every endpoint.
 			t.Errorf("a guard acted elsewhere: %+v", g)
 		}
 	}

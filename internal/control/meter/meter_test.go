@@ -90,7 +90,7 @@ func TestClientLosesNothingUnderContention(t *testing.T) {
 		return &pb.Sketch{Buckets: []uint32{bucketOf(d)}, Counts: []uint64{n}}
 	}
 	want := &pb.ClientReport{
-		ClientSeconds: 10, BacklogSeconds: 7.5, Requests: n, InTrials: n,
+		ClientSeconds: 10, BacklogSeconds: 7.5, Requests: n, InTrials: n, Slices: []*pb.SliceReport{{Requests: n, CutoffMs: 50}},
 		Endpoints: []*pb.EndpointReport{{Name: "home", Baseline: one(40 * ms), PerSize: one(20 * ms), AddedWait: one(5 * ms), Plans: []*pb.PlanCount{{Plan: "deep", Attempts: n}}}},
 		Endings:   []*pb.EndingCount{{Segment: "daily", Plan: "deep", Reason: uint32(choose.Enhanced), Count: n, Size: 2 * n}},
 		Attempts:  []*pb.AttemptCount{{Plan: "deep", Class: 3, Finished: n}},
