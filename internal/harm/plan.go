@@ -36,14 +36,15 @@ func (c *Cut) sound() bool {
 }
 
 // follow takes a slice's demand. It is a new plan's work that grows gradually, so its level falls as prices admit more requests.
-func (p *plan) follow() {
+// Only a scope that paces starts does that, or two would each take the rise out.
+func (p *plan) follow(paces bool) {
 	before := p.usual
 	p.lately += max(0.2, 1/(p.seen+1)) * (p.wanted - p.lately)
 	p.usual = max(p.usual+(p.lately-p.usual)/(6*second), p.lately/1.15)
 	if p.settles--; p.Strikes == 0 && p.Level < 1 {
 		p.settles = settleTakes
 	}
-	if p.Strikes == 0 && p.settles > 0 && before > 0 && p.usual > before {
+	if paces && p.Strikes == 0 && p.settles > 0 && before > 0 && p.usual > before {
 		p.Level = max(p.Level*before/p.usual, min(p.Level, firstLevel))
 	}
 }
@@ -71,7 +72,7 @@ func (p *plan) grow(pace float64, doubted bool) {
 	case p.Rest > 0:
 		p.Rest--
 	case p.Strikes == 0 && p.settles > 0 && pace < 0:
-		p.Level = max(p.Level*(1+pace/startTakes), min(p.Level, firstLevel))
+		p.Level = max(p.Level*(1+pace/startTakes), leastLevel)
 	case doubted || p.unheard > second:
 	case p.Level < 1.25*p.Harmful:
 		p.Level += p.Harmful / p.Climb

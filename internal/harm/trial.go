@@ -72,7 +72,7 @@ func (t *Trial) Observe(r Reading, next int64) (changed bool) {
 	if t.slice = r.Slice; next > t.next {
 		t.next, t.stride = next, min(next-t.next, second)
 	}
-	if t.work.hear(r.Plans) {
+	if t.work.hear(r.Plans, t.cfg.Breaker) {
 		t.restart()
 	}
 	t.read(&r)

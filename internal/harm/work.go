@@ -26,7 +26,7 @@ type set struct {
 }
 
 // hear takes a slice's demand, and reports whether the plans are others than before.
-func (w *work) hear(uses []Use) (changed bool) {
+func (w *work) hear(uses []Use, paces bool) (changed bool) {
 	for _, p := range w.plans {
 		p.unheard++
 	}
@@ -43,7 +43,7 @@ func (w *work) hear(uses []Use) (changed bool) {
 	before := len(w.plans)
 	w.plans = slices.DeleteFunc(w.plans, func(p *plan) bool { return p.unheard > forgetAfter && p.Strikes == 0 })
 	for _, p := range w.plans {
-		p.follow()
+		p.follow(paces)
 	}
 	if changed = changed || len(w.plans) < before; changed {
 		w.formSets()
