@@ -21,7 +21,7 @@ func (t *Trial) pay(p *Phase) {
 func (t *Trial) design(now *Phase) Phase {
 	p := Phase{Length: 1, Off: t.cfg.Routine}
 	if t.cfg.Breaker && !t.broke && t.work.starting() && t.readsTrends() {
-		p.Off = tests[0].off
+		p.Off = startOff
 	}
 	doubt := t.worst.most()
 	for i, test := range tests {

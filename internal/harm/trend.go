@@ -22,13 +22,19 @@ func (t *trend) effect(work, noise float64) float64 {
 	return work * ratio(t.xy, t.xx+doubt*doubt)
 }
 
-// pace is the share of their full pace at which new plans grow. They shrink if it is negative.
+// pace takes a slice, and returns the share of their full pace at which new plans grow. They shrink if it is negative.
 func (t *Trial) pace() float64 {
-	pace := 1.0
+	pace, weight := 1.0, 1.0
+	if t.wary--; t.wary > 0 {
+		weight = waryBy
+	}
 	for _, s := range t.signals {
 		if s.kind == body && s.say == 1 && s.unheard < second && !t.broke {
-			pace = min(pace, (stopAt-s.trend.effect(t.work.steady(), s.forecast.noticeable(0)))/(stopAt-slowFrom))
+			pace = min(pace, (stopAt-weight*s.trend.effect(t.work.steady(), s.forecast.noticeable(0)))/(stopAt-slowFrom))
 		}
+	}
+	if pace <= -1 && t.wary <= 0 {
+		t.wary = waryFor
 	}
 	if !t.cfg.Breaker { // It hears late, and the cells' pace should be the one that binds.
 		return fleetPace * max(pace, 1.0/fleetPace)

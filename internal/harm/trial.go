@@ -47,6 +47,8 @@ type Trial struct {
 	// turn has the exposures of each slice of the present turn, under each arm. It is nil if no bet rides on that.
 	turn     [][][]float64
 	verdicts int
+	// wary is the slices for which new plans aim lower, since their work has clearly slowed baseline.
+	wary float64
 }
 
 // New returns a trial that knows of no plans.

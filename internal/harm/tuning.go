@@ -166,10 +166,14 @@ const firstLevel, leastLevel = 1.0 / 8, 1.0 / 64
 
 const (
 	// A new plan's level rises from nothing to all in startTakes, while the doubt is under growUnder. It is new for settleTakes more.
-	startTakes, settleTakes, growUnder = 6.0 * second, 3.0 * second, 0.38
+	startTakes, settleTakes, growUnder = 4.0 * second, 2.0 * second, 0.38
 	// It slows once the work seems to add slowFrom to latency, and shrinks once that is over stopAt.
 	slowFrom, stopAt = 0.025, 0.06
-	// That goes by the last trendMemory. Effects are expected to be about trendPrior.
+	// Once it has shrunk at full pace, the effect counts waryBy times for waryFor. It would otherwise hover at stopAt, which can break p99 and never be proved.
+	waryBy, waryFor = 4, 30.0 * second
+	// The share startOff of a start's slices is off.
+	startOff = 0.4
+	// The effect goes by the last trendMemory. Effects are expected to be about trendPrior.
 	trendMemory, trendPrior = 10.0 * second, 0.07
 	// A scope with no breaker has fleetPace times the pace.
 	fleetPace = 4
