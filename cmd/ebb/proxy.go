@@ -126,7 +126,6 @@ func (c *proxyCmd) Run(ctx context.Context, out *console) error {
 		return badInput(err)
 	}
 	defer p.Close()
-	proxy.WakePromptly()
 
 	return c.serve(ctx, out, gateRoutes(checked{p}, ebbprom.Gate(p.Gate())), proxyAddrs{Gate: p.Gate().Addr(), Baseline: p.BaselineAddr()}, func(ctx context.Context) error {
 		p.Run(ctx)
