@@ -30,8 +30,9 @@ var (
 type httpBackend struct {
 	via          transport.Config
 	addr, health string
-	// kept is nil if the backend serves baseline.
-	kept *kept
+	// kept is nil but for a twin's copy, and spare but for a replica.
+	kept  *kept
+	spare *spare
 }
 
 func newHTTPBackend(via transport.Config, addr, health string) *httpBackend {
@@ -113,6 +114,9 @@ type answer struct {
 func (b *httpBackend) exchange(r *http.Request) (answer, error) {
 	if b.kept != nil {
 		return b.exchangeKept(r)
+	}
+	if b.spare != nil {
+		return b.exchangeOnSpare(r)
 	}
 	return b.exchangeOnce(r)
 }
@@ -234,5 +238,8 @@ func (*httpBackend) protocols() []string { return []string{"http/1.1", "h2"} }
 func (b *httpBackend) close() {
 	if b.kept != nil {
 		b.kept.take(false)
+	}
+	if b.spare != nil {
+		b.spare.begin(false) // That call never ends, so no other is dialed.
 	}
 }

@@ -3,7 +3,6 @@ package proxy
 import (
 	"bufio"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -15,7 +14,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/lanternfeed/ebb/transport"
 )
@@ -174,47 +172,5 @@ func TestNoCallGetsWhatAnEarlierOneLeftOnItsConnection(t *testing.T) {
 	}
 	if err := post(t.Context(), b, "next"); err != nil {
 		t.Error(err)
-	}
-}
-
-func TestAReplicasConnectionSoonLeavesItsWorkerToOthers(t *testing.T) {
-	b, accepted := oneWorker(t, always)
-	b.kept.allowed = nil
-	calls := int64(0)
-	for ; calls == accepted.Load(); calls++ { // It ends once a connection has been used twice.
-		if err := post(t.Context(), b, "x"); err != nil || calls == 100 {
-			t.Fatalf("no connection was kept in %d calls: %v", calls, err)
-		}
-	}
-	other := newHTTPBackend(transport.Config{}, b.addr, "")
-	if err := post(t.Context(), other, "while it is idle"); err != nil {
-		t.Error(err)
-	}
-
-	if err := post(t.Context(), b, "x"); err != nil {
-		t.Fatal(err)
-	}
-	answered := make(chan error, 1)
-	go func() { answered <- post(t.Context(), other, "while it is busy") }()
-	for len(answered) == 0 {
-		if err := post(t.Context(), b, "x"); err != nil {
-			t.Fatal(err)
-		}
-	}
-	if err := <-answered; err != nil {
-		t.Error(err)
-	}
-}
-
-// Two kept connections may lead to one worker process, where a new one goes to a process that is idle.
-func TestAReplicaKeepsNoConnectionBesideAnotherCall(t *testing.T) {
-	k := kept{calls: 1}
-	k.take(true)
-	near, far := net.Pipe()
-	if k.end(&keptConn{Conn: near, opened: time.Now()}, true); len(k.idle) > 0 {
-		t.Fatal("a connection was kept")
-	}
-	if _, err := far.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
-		t.Errorf("the backend read %v", err)
 	}
 }

@@ -99,8 +99,10 @@ func New(cfg Config) (*Proxy, error) {
 	if err != nil {
 		return nil, err
 	}
-	if overHTTP, ok := b.(*httpBackend); ok && (cfg.KeepsConnections != nil || cfg.Baseline == "" && cfg.Gate.KeepFree == 0) {
+	if overHTTP, ok := b.(*httpBackend); ok && cfg.KeepsConnections != nil {
 		overHTTP.kept = &kept{allowed: cfg.KeepsConnections}
+	} else if ok && cfg.Baseline == "" && cfg.Gate.KeepFree == 0 {
+		overHTTP.spare = new(spare)
 	}
 	if cfg.Around != nil {
 		b = owned{b, cfg.Around}
