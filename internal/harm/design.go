@@ -20,8 +20,8 @@ func (t *Trial) pay(p *Phase) {
 // design is the phase that suits the present doubt.
 func (t *Trial) design(now *Phase) Phase {
 	p := Phase{Length: 1, Off: t.cfg.Routine}
-	if t.cfg.Breaker && !t.broke && t.work.starting() {
-		p.Off = tests[0].off
+	if t.cfg.Breaker && !t.broke && t.work.starting() && t.readsTrends() {
+		p.Off = startOff
 	}
 	doubt := t.worst.most()
 	for i, test := range tests {

@@ -53,6 +53,8 @@ type Trial struct {
 	// turn has the exposures of each slice of the present turn, under each arm. It is nil if no bet rides on that.
 	turn     [][][]float64
 	verdicts int
+	// wary is the slices for which new plans aim lower, since their work has clearly slowed baseline.
+	wary float64
 }
 
 // New returns a trial that knows of no plans.
@@ -78,7 +80,7 @@ func (t *Trial) Observe(r Reading, next int64) (changed bool) {
 	if t.slice = r.Slice; next > t.next {
 		t.next, t.stride = next, min(next-t.next, second)
 	}
-	if t.work.hear(r.Plans) {
+	if t.work.hear(r.Plans, t.cfg.Breaker) {
 		t.restart()
 	}
 	t.read(&r)
