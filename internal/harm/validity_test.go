@@ -83,7 +83,7 @@ func TestABetIsFairWhateverWasObserved(t *testing.T) {
 	dice := rand.New(rand.NewPCG(1, 2))
 	for round := range 60 {
 		var w work
-		w.hear([]Use{{Plan: "a", Wanted: 1, Allowed: 1}, {Plan: "b", Wanted: 2, Allowed: 0.7}, {Plan: "c", Wanted: 0.3, Allowed: 1, Apart: true}})
+		w.hear([]Use{{Plan: "a", Wanted: 1, Allowed: 1}, {Plan: "b", Wanted: 2, Allowed: 0.7}, {Plan: "c", Wanted: 0.3, Allowed: 1, Apart: true}}, true)
 		p := &Phase{Length: int64(1 + round%5), Off: 0.1 + 0.5*dice.Float64(), Apart: 0.3 * float64(round%2), Plans: threePlans}
 		s := newSignal("feed", kind(round%3))
 		s.restart(&w)
