@@ -46,7 +46,7 @@ func (t *Trial) believe() {
 }
 
 // judge convicts, or lets levels grow. It reports whether it convicted.
-func (t *Trial) judge() bool {
+func (t *Trial) judge(alone bool) bool {
 	t.worst = suspicion{}
 	blame := make([]float64, len(t.work.plans))
 	for _, s := range t.signals {
@@ -66,7 +66,7 @@ func (t *Trial) judge() bool {
 			t.worst = suspect
 		}
 	}
-	pace := t.pace()
+	pace := t.pace(alone)
 	for i, p := range t.work.plans {
 		var doubt float64
 		if t.worst.guilt != nil && !t.broke {

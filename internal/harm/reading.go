@@ -11,6 +11,8 @@ type Reading struct {
 	Plans     []Use
 	Endpoints []Endpoint
 	Losses    []Loss
+	// Alone says that no smaller scope has a trial of these requests.
+	Alone bool
 }
 
 // Use is the demand for one plan.

@@ -23,7 +23,7 @@ func (t *trend) effect(work, noise float64) float64 {
 }
 
 // pace takes a slice, and returns the share of their full pace at which new plans grow. They shrink if it is negative.
-func (t *Trial) pace() float64 {
+func (t *Trial) pace(alone bool) float64 {
 	pace, weight := 1.0, 1.0
 	if t.wary--; t.wary > 0 {
 		weight = waryBy
@@ -36,8 +36,10 @@ func (t *Trial) pace() float64 {
 	if pace <= -1 && t.wary <= 0 {
 		t.wary = waryFor
 	}
-	if !t.cfg.Breaker { // It hears late, and the cells' pace should be the one that binds.
-		return fleetPace * max(pace, 1.0/fleetPace)
+	if !t.cfg.Breaker && alone {
+		return max(alonePace*pace, 1)
+	} else if !t.cfg.Breaker { // It hears late, and the cells' pace should be the one that binds.
+		return max(fleetPace*pace, 1)
 	}
 	return max(pace, -1)
 }

@@ -93,7 +93,7 @@ func (t *Trial) Observe(r Reading, next int64) (changed bool) {
 	t.followBets(phase, tossed)
 	t.work.do(phase, tossed)
 	t.believe()
-	convicted := t.judge()
+	convicted := t.judge(r.Alone)
 	t.seekHold(tossed)
 	t.work.endSlice()
 	t.pay(phase)

@@ -172,8 +172,8 @@ const (
 	startOff = 0.4
 	// The effect goes by the last trendMemory. Effects are expected to be about trendPrior.
 	trendMemory, trendPrior = 10.0 * second, 0.07
-	// A scope with no breaker has fleetPace times the pace.
-	fleetPace = 4
+	// A scope with no breaker has fleetPace times the pace, or alonePace times where no cell paces the start.
+	fleetPace, alonePace = 4, 3
 	// A convicted plan rests for firstRest, and then takes firstClimb to regain the harmful level. Each repeat doubles both, up to mostDoublings times.
 	firstRest, firstClimb, mostDoublings = 20.0 * second, 60.0 * second, 4
 	longestWait                          = firstClimb * (1 << mostDoublings)

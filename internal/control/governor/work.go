@@ -39,6 +39,8 @@ func (w *work) observe(elapsed time.Duration, seconds float64, lag time.Duration
 	attempts := shareSample(float64(c.GetMissed()), float64(c.GetAttempts()), seconds)
 	if w.probes == 0 {
 		w.latest, w.recent = w.latest.then(attempts, lag), w.recent.then(attempts, workMemory)
+	} else if w.isGrowth(attempts) { // A leap can begin a probe before most reports of it are in.
+		w.rose = true
 	}
 	w.winners = w.winners.then(shareSample(float64(c.GetThrottled()), attempts.count+float64(c.GetThrottled()), seconds), lag)
 	if w.state != growing || !w.rising() {
@@ -64,8 +66,10 @@ func (w *work) replacedBy(c *pb.PlanCount) bool {
 func (w *work) active() bool { return w.unused < workMemory || w.state != free || w.probes > 0 }
 
 // grew reports whether the plan runs clearly more often than it did a moment ago.
-func (w *work) grew() bool {
-	return ratio(w.latest.count-alarmSigmas*math.Sqrt(w.latest.count), w.latest.seconds) > grewRatio*w.recent.rate()
+func (w *work) grew() bool { return w.isGrowth(w.latest) }
+
+func (w *work) isGrowth(attempts sample) bool {
+	return ratio(attempts.count-alarmSigmas*math.Sqrt(attempts.count), attempts.seconds) > grewRatio*w.recent.rate()
 }
 
 // slowsAgain reports whether baseline is a little slower than it was while the plan rested.

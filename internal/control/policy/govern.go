@@ -21,7 +21,7 @@ func (b *Brain) govern(elapsed time.Duration, r *pb.ClientReport) {
 	for _, p := range b.plans {
 		p.noteOlderClients(elapsed, r)
 		p.hearCellCuts(elapsed, r)
-		b.noteIdle(p, r)
+		b.noteStart(p, elapsed, r)
 	}
 	b.fillForOlderClients(r)
 	covered := time.Duration(ratio(r.GetClientSeconds(), b.traffic.clients) * float64(time.Second))
@@ -123,7 +123,7 @@ func (b *Brain) cutCauses(p *plan, recent *recentEndings, shares map[cause]float
 			why.text += fmt.Sprintf(" `ebb status` lists all %d of its cuts.", len(cuts))
 		}
 		shares[why] = alsoCut(shares, ratio(throttled, recent.chose(p.Name)))
-	} else if b.isNew(p) {
+	} else if p.startsFor > 0 {
 		why = cause{"ramping", p.Name, growingText}
 	}
 	shares[why] += shares[tollCause(p.Name)] + throttled

@@ -30,6 +30,5 @@ func TestAPlanThatTheLastReleaseSavedStartsAsANewOne(t *testing.T) {
 	w.run(18 * second)
 	w.saved.Plans[0].Level, w.saved.Terms.Trial = nil, nil
 	w.succeed()
-	w.run(second)
-	w.within("attempts, of 600", w.run(second)["attempts"], 0, 300)
+	w.within("attempts, of 600", w.run(2 * second)["attempts"], 0, 300)
 }

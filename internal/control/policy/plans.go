@@ -26,6 +26,8 @@ type plan struct {
 	*account
 	// inVain counts its attempts since one last ran.
 	inVain float64
+	// startsFor is how much longer its throttled requests are put down to its start.
+	startsFor time.Duration
 	// offered is the requests a second that could have it.
 	offered float64
 	crest   crest // of offered

@@ -1,6 +1,8 @@
 package policy
 
 import (
+	"time"
+
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -35,8 +37,11 @@ func (b *Brain) runTrial(now mono.Time) {
 	}
 }
 
-// noteIdle takes a step's reports.
-func (b *Brain) noteIdle(p *plan, r *pb.ClientReport) {
+// noteStart takes a step's reports.
+func (b *Brain) noteStart(p *plan, elapsed time.Duration, r *pb.ClientReport) {
+	if p.startsFor -= elapsed; b.isNew(p) {
+		p.startsFor = cellsStart
+	}
 	if all, ran := p.attempted(r); ran > 0 {
 		p.inVain = 0
 	} else {

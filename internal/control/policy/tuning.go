@@ -71,6 +71,8 @@ const (
 	leastTolled, exploreAllowance = 1, 0.1
 	// A plan is idle once idleAttempts in a row have done no work.
 	idleAttempts = 10
+	// Cells raise a new plan for about cellsStart after the fleet's trial has.
+	cellsStart = 10 * time.Second
 	// reportCovers is the longest that a client goes between reports.
 	reportCovers = 3 * step
 )

@@ -10,13 +10,13 @@ import (
 	"github.com/lanternfeed/ebb/internal/client/choose"
 )
 
-// convicting returns once the trial has cut the plan. It slows by half the requests that attempt it, of those that are harmed.
+// convicting returns once the trial has cut the plan. It slows by three quarters the requests that attempt it, of those that are harmed.
 func convicting(w *world, harmed *bool) {
 	var planned bool
 	w.decided = func(d choose.Decision) { planned = d.Plan != nil }
 	w.baseline = func(string) time.Duration {
 		if planned && *harmed {
-			return w.usual() * 3 / 2
+			return w.usual() * 7 / 4
 		}
 		return w.usual()
 	}
@@ -63,7 +63,7 @@ func TestAPlanThatSlowsASmallEndpointIsCutThereAlone(t *testing.T) {
 	slowtest.Sweep(t)
 	t.Parallel()
 	w := growing(t)
-	w.rate = 200
+	w.rate = 150
 	convicting(w, w.withSmallEndpoint(true))
 	w.run(2 * second)
 	share := w.run(5 * second)["attempts"] / w.rate

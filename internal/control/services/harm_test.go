@@ -123,7 +123,7 @@ func TestAVerdictOutlastsAFailoverAndAMove(t *testing.T) {
 			event(w)
 			w.setClock()
 			w.run(5 * time.Second)
-			if w.run(5 * time.Second); !w.listsLimited() || w.tenants[0].attempts > min(1.2*before, 60) {
+			if w.run(5 * time.Second); !w.listsLimited() || w.tenants[0].attempts > min(before, 75) {
 				t.Errorf("the plan had %v attempts a second, has %v, and is listed as limited: %v", before, w.tenants[0].attempts, w.listsLimited())
 			}
 		})

@@ -110,7 +110,7 @@ func (r *Runner) read(slice int64) harm.Reading {
 	if r.testing > 0.5 {
 		s = all
 	}
-	reading := harm.Reading{Slice: slice, Losses: r.lossesOf(slice)}
+	reading := harm.Reading{Slice: slice, Losses: r.lossesOf(slice), Alone: all.Requests > 0 && all.Cell == 0}
 	delete(r.losses, slice)
 	for _, p := range s.Plans {
 		if r.counts(p) {
@@ -121,7 +121,8 @@ func (r *Runner) read(slice int64) harm.Reading {
 		return reading
 	}
 	for _, e := range s.Endpoints {
-		if isSmall(e, s) { // A verdict holds on every endpoint, and probes can cut a plan on one.
+		// Probes can cut a plan on one endpoint, and at the leader they act on failures sooner than a coin could.
+		if r.promises != nil || isSmall(e, s) {
 			e.Failed = 0
 		}
 		reading.Endpoints = append(reading.Endpoints, harm.Endpoint{Name: e.Name, Times: meter.TimesOf(e.Times), Failed: float64(e.Failed), Sizes: e.Sizes, LogSizes: e.LogSizes})
