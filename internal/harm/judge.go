@@ -102,12 +102,12 @@ func (t *Trial) convict(s *signal, suspect suspicion) {
 	}
 	for i, p := range t.work.plans {
 		// Gross harm is convicted in a few tosses, which are too few to clear a plan that uses baseline's hosts.
-		guilt := suspect.guilt[i]
+		guilt := min(suspect.guilt[i]/sure, 1)
 		if suspect.size > gross && !p.apart {
 			guilt = 1
 		}
-		if guilt > leastGuilt {
-			p.convict(share, hold, min(guilt/likelyGuilt, 1), evidence)
+		if guilt > leastGuilt/sure {
+			p.convict(share, hold, max(guilt*guilt, leastGuilt), evidence)
 		}
 	}
 	t.verdicts, t.tired, t.hold = t.verdicts+1, 0, released()

@@ -179,8 +179,8 @@ const (
 	longestWait                          = firstClimb * (1 << mostDoublings)
 	// A verdict that leaves mildShare of the level doubles nothing. Past the harmful level, a plan doubles pastDoublings times in as long as its climb.
 	mildShare, pastDoublings = 0.25, 8
-	// One whose guilt is under leastGuilt is spared, and one under likelyGuilt waits for less.
-	leastGuilt, likelyGuilt = 0.15, 0.7
+	// One whose guilt is under leastGuilt is spared, and one whose guilt is not sure waits for less.
+	leastGuilt = 0.15
 	// One that is growing back retreats when the doubt of it passes retreatFrom.
 	retreatFrom = 0.55
 	// It grows only while the chance that it does harm is under regrowUnder, even if no test could show that.
