@@ -18,6 +18,8 @@ type floor struct {
 	cut atomic.Uint64 // the bits of a float64; a lost update does no harm
 	// far says that the last baseline was far under the floor.
 	far atomic.Bool
+	// size is the mean of the latest requests'.
+	size atomic.Uint64 // as cut
 }
 
 // level is the floor as a relative time, or 0 if it is not known.
@@ -54,8 +56,9 @@ func (d *Decision) fallOf(overFloor float64) float64 {
 }
 
 // weigh is how much one baseline counts. A cut that chance seldom makes counts in full, however busy the client is.
+// A large request makes such cuts all the time where baseline has a fixed part, since that is then little for its size.
 func (d *Decision) weigh(cut float64) float64 {
-	if cut > sureFloorCut {
+	if cut > sureFloorCut && d.size <= largeSize*math.Float64frombits(d.tail.falls.size.Load()) {
 		return 1
 	}
 	return d.tail.weight
@@ -70,6 +73,8 @@ func (d *Decision) noteFall(took time.Duration) {
 	f := &d.tail.falls
 	if d.inTail {
 		f.times.add(d.relative(took))
+		mean := math.Float64frombits(f.size.Load())
+		f.size.Store(math.Float64bits(mean + (d.size-mean)*sizeGain))
 	}
 	over := d.overFloor(took)
 	fall, far := d.fallOf(over), over < farUnderFloor

@@ -103,6 +103,8 @@ const (
 	// less weight, down to one part in mostBusier. It sees a fall within as short a time, and takes far fewer chance runs for one.
 	// That is not for a cut of over sureFloorCut, which takes a baseline about a tenth under the floor.
 	thinClient, mostBusier, sureFloorCut = 20, 6, 0.4
+	// A request is large at largeSize times the mean, which each moves by sizeGain.
+	largeSize, sizeGain = 1.5, 1.0 / 32
 
 	// mostMisses is the longest run of late plans that a client counts. Each renewal
 	// forgets one more than are excused, in case no plan fits the shorter cutoff.
