@@ -178,7 +178,7 @@ func (b *httpBackend) send(c *keptConn, r *http.Request, request []byte) (got an
 	}
 	var resp *http.Response
 	for resp == nil || resp.StatusCode < http.StatusOK && resp.StatusCode != http.StatusSwitchingProtocols {
-		if resp, err = http.ReadResponse(c.answers, r); err != nil {
+		if resp, err = http.ReadResponse(c.answers, r); err != nil { //nolint:bodyclose // read does, and the others have no body
 			return answer{}, true, false, err
 		}
 	}
