@@ -14,7 +14,7 @@ const (
 	// A spare connection is dialed spareAfter an answer, so that the backend does not take the core while that is passed on.
 	spareAfter = 200 * time.Microsecond
 	// spareFor bounds how long it keeps a worker from others, such as the kubelet, which allows its probes a second.
-	spareFor = 500 * time.Millisecond
+	spareFor = 200 * time.Millisecond
 )
 
 // spare is the connection for a replica's next call. To open and close one takes a Python server half a millisecond, which it
