@@ -2,13 +2,12 @@ package sched
 
 import (
 	"math"
-	"math/rand/v2"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
 )
 
-// This file, health.go and garbage.go hold the reasons for which a gate leaves a free core unused.
+// This file, quiet.go, health.go and garbage.go hold the reasons for which a gate leaves a free core unused.
 
 // budget holds extra work to a share of the spare CPU.
 type budget struct {
@@ -28,28 +27,6 @@ func (b *budget) settle(share float64, spare, used time.Duration, cores int) {
 // allows lets plans that have begun run into debt, which new plans then wait out.
 func (b *budget) allows(committed bool) bool {
 	return b.unlimited || b.balance > 0 || committed && b.balance > -b.burst
-}
-
-// quiet is the random schedule of periods with no extra work.
-type quiet struct {
-	on    bool
-	until mono.Time
-}
-
-func (q *quiet) plan(now mono.Time, r *rand.Rand) {
-	q.on, q.until = false, now.Add(time.Duration(r.ExpFloat64()*float64(quietPeriod)/quietShare))
-}
-
-// advance returns the time of the next change.
-func (q *quiet) advance(now mono.Time, servesBaseline bool, r *rand.Rand) mono.Time {
-	switch {
-	case now < q.until:
-	case q.on || !servesBaseline:
-		q.plan(now, r)
-	default:
-		q.on, q.until = true, now.Add(quietPeriod)
-	}
-	return q.until
 }
 
 // guard backs off, with no controller's help, while extra work is slow to give way.

@@ -262,6 +262,7 @@ func (s *Scheduler) Report(now mono.Time) *pb.GateReport {
 // Advance does what is due at now.
 func (s *Scheduler) Advance(now mono.Time) {
 	s.account(now)
+	s.quiet.note(now, len(s.jobs) == 0, s.rand)
 	s.next = s.quiet.advance(now, s.usage.servesBaseline(), s.rand)
 	s.guard.advance(now)
 	s.checkCrowding()
