@@ -43,6 +43,8 @@ type signal struct {
 	unheard bool
 	// least is the slowdown under which a trial is left to judge it.
 	least float64
+	// leftFor is for how long such a slowdown has been left to it, less the time that there was none.
+	leftFor time.Duration
 
 	spell *spell
 	probe *probe
@@ -181,7 +183,7 @@ func (s *signal) observe(elapsed time.Duration, step sample, working bool) {
 	case s.spell != nil && s.calm(s.spell.width, s.reference()):
 		s.spell, s.blocks = nil, nil
 	case s.watched >= firstLook:
-		s.followSpell()
+		s.followSpell(block.span())
 	}
 	s.learn(block, working)
 }
@@ -219,11 +221,19 @@ func (s *signal) cover(like spell) {
 	e.peak, e.lasts = higher(e.peak, like.peak), max(e.lasts, min(lasts, longestSpell))
 }
 
-func (s *signal) followSpell() {
+func (s *signal) followSpell(elapsed time.Duration) {
 	width := s.over(s.reference())
-	if width == 0 || s.spell == nil && s.isForTrial(width) {
+	if width == 0 {
+		s.leftFor = max(s.leftFor-elapsed/2, 0)
 		return
 	}
+	if s.spell == nil && s.isForTrial(width) {
+		// A trial misses harm that comes long after its work, and a probe's long pause does not.
+		if s.leftFor += elapsed; s.leftFor < trialFirst || math.IsInf(s.least, 1) {
+			return
+		}
+	}
+	s.leftFor = 0
 	if s.spell == nil {
 		s.spell = &spell{width: width, lasted: s.window(2*width, 0).span()}
 	}

@@ -69,3 +69,22 @@ func TestAPlanThatSlowsASmallEndpointIsCutThereAlone(t *testing.T) {
 	share := w.run(5 * second)["attempts"] / w.rate
 	knownbug.Shows(t, share < 0.6, fmt.Sprintf("%.0f%% of all requests attempt it", 100*share))
 }
+
+func TestHarmThatComesASecondAfterItsWorkIsCut(t *testing.T) {
+	slowtest.Sweep(t)
+	t.Parallel()
+	w := growing(t)
+	w.run(20 * second)
+	const bin = 100 * ms
+	attempts := map[time.Duration]float64{}
+	w.decided = func(d choose.Decision) {
+		if d.Plan != nil {
+			attempts[w.now.Sub(0)/bin]++
+		}
+	}
+	w.baseline = func(string) time.Duration {
+		return time.Duration(float64(w.usual()) * (1 + 0.5*attempts[(w.now.Sub(0)-second)/bin]/(w.rate*bin.Seconds())))
+	}
+	w.run(45 * second)
+	w.within("the share that attempts", w.run(time.Minute)["attempts"]/w.rate, 0, 0.3)
+}
