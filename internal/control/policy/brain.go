@@ -90,7 +90,8 @@ type Brain struct {
 	scope     *governor.Scope
 	trial     *trial.Runner
 	// verdicts are the trial's, as of its latest schedule.
-	verdicts []*pb.CutStatus
+	verdicts  []*pb.CutStatus
+	usualLoss usualLoss
 	// forOthers is what holds the plans back for their harm to other services.
 	forOthers governor.Held
 	// cellCuts has what clients told of their cells' cuts in each of the last few steps.
@@ -288,6 +289,7 @@ func (b *Brain) learn(now mono.Time, elapsed time.Duration) {
 	for _, p := range b.pools {
 		p.learnQueued()
 	}
+	b.usualLoss.learn(elapsed, b.stolen())
 	b.limitHarm(now, elapsed, r)
 	b.govern(elapsed, r.GetClients())
 	for _, c := range b.caps {
