@@ -26,6 +26,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/base/extra"
 	"github.com/lanternfeed/ebb/internal/base/failure"
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/base/netpoll"
 	"github.com/lanternfeed/ebb/internal/base/owncpu"
 	"github.com/lanternfeed/ebb/internal/base/spelling"
 	"github.com/lanternfeed/ebb/internal/base/wait"
@@ -283,6 +284,10 @@ func (g *Gate) dispatch() {
 			g.next.Store(0) // so that the timer is set again even for the same instant
 		case <-g.closed:
 			return
+		}
+		// While baseline had every P, its next calls lay unread. The core that it has just left is theirs.
+		if procs := int(g.procs.Load()); procs > 1 && !g.host.Unsliced && g.load.InFlight() == procs-1 {
+			netpoll.Poll(mono.Now(), widePoll)
 		}
 		g.step(g.sched.Advance)
 	}

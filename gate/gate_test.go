@@ -162,6 +162,7 @@ func expectPauseAfter(t *testing.T, calls int, has cpus) {
 		<-preempted
 		return Yield(ctx)
 	})
+	spreading.Store(nil) // On a busy machine it would rest.
 	g.resize(4, has)
 	c := connect(t, g)
 	c.start(1)

@@ -77,14 +77,15 @@ func (g *Gate) resize(procs int, has cpus) {
 	}
 }
 
-// size is a host's cores beside baseline, and as a replica that serves none.
+// size is a host's cores beside baseline, the same while spreading rests, and as a replica that serves none.
 type size struct {
-	cpus          cpus
-	beside, alone sched.Config
+	cpus                cpus
+	beside, wary, alone sched.Config
 }
 
 func (c *Config) size(procs int, has cpus) size {
-	s := size{has, c.host(0, procs, has.given), c.host(0, procs, has.alone)}
+	beside := c.host(0, procs, has.given)
+	s := size{has, beside, beside, c.host(0, procs, has.alone)}
 	// A process that has been given all its cores has no quota to use up, and can see that no two of its threads share one.
 	if c.Slots == 0 && has.cores > 0 && has.given >= float64(has.cores) {
 		s.beside.KeepFree, s.alone.KeepFree = 0, 0
@@ -97,6 +98,8 @@ func (g *Gate) fitLocked(now mono.Time) {
 	want := &g.size.beside
 	if g.opportunistic && !g.sched.ServesBaseline() && g.load.InFlight() == 0 {
 		want = &g.size.alone
+	} else if spreading.Load().resting(now) {
+		want = &g.size.wary
 	}
 	if want.Cores != g.sched.Cores() || want.Cores-want.KeepFree != g.sched.Shared() {
 		g.sched.Resize(now, want.Cores, want.KeepFree)

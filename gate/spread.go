@@ -19,7 +19,7 @@ const (
 	// nearCores is how many are looked at for an idle one. Each look may miss the cache.
 	nearCores = 8
 	// An offer or a move that costs over strangerAfter has met work that does not call Yield, such as a neighbor's.
-	// Spreading then rests restFactor times as long, which bounds what baseline can lose to it.
+	// Spreading then rests restFactor times as long, which bounds what baseline can lose to it, and the gate keeps a core free.
 	strangerAfter           = time.Millisecond
 	restFactor, longestRest = 200, 5 * time.Second
 )
@@ -53,10 +53,14 @@ func newSpreader(t threads, numbers []int) *spreader {
 	return &spreader{threads: t, numbers: numbers, cores: make([]ownCore, len(numbers))}
 }
 
+func (s *spreader) resting(now mono.Time) bool {
+	return s != nil && now < mono.Time(s.restUntil.Load())
+}
+
 // sit is called between slices. It reports false if it has left the matter to the kernel.
 // Otherwise extra work has offered its core, or left it.
 func (s *spreader) sit(now mono.Time, extra bool) bool {
-	if s == nil || now < mono.Time(s.restUntil.Load()) {
+	if s == nil || s.resting(now) {
 		return false
 	}
 	at, known := slices.BinarySearch(s.numbers, s.threads.core())
@@ -68,23 +72,23 @@ func (s *spreader) sit(now mono.Time, extra bool) bool {
 	switch {
 	case s.leave(now, at, extra):
 	case extra:
-		here.offer(s.threads, &here.extra)
+		s.offer(here, &here.extra)
 		if here.isShared(extra) && s.threads.core() == s.numbers[at] {
 			s.leave(s.threads.now(), at, extra)
 		}
 	case now >= mono.Time(here.offerAt.Load()):
 		if here.offerAt.Store(int64(now.Add(offerEvery))); s.idleNear(now, at) >= 0 {
-			here.offer(s.threads, &here.baseline)
-			s.restIfSlow(mono.Time(here.usedAt.Load()))
+			s.offer(here, &here.baseline)
 		}
 	}
 	return true
 }
 
-func (c *ownCore) offer(t threads, waiting *atomic.Int32) {
+func (s *spreader) offer(c *ownCore, waiting *atomic.Int32) {
 	waiting.Add(1)
-	t.yield()
+	s.threads.yield()
 	waiting.Add(-1)
+	s.restIfSlow(mono.Time(c.usedAt.Load()))
 }
 
 // isShared reports whether a thread is waiting that the caller should make way for. Baseline never does for extra work.

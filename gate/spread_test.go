@@ -148,3 +148,23 @@ func TestOnlyAProcessThatHasItsCoresToItselfKeepsNoneFree(t *testing.T) {
 		}
 	}
 }
+
+func TestAGateKeepsACoreFreeOnceAJobHasMetANeighbor(t *testing.T) {
+	g := leasedGateOf(t, 4, nil)
+	k, s := threeCores()
+	spreading.Store(s)
+	defer spreading.Store(nil)
+	g.resize(4, cpus{given: 4, alone: 4, cores: 4})
+	sharedAt := func(now mono.Time) (cores int) {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		g.fitLocked(now)
+		return g.sched.Shared()
+	}
+	k.at, k.waiting = mono.Now(), func() { k.at = k.at.Add(3 * time.Millisecond) }
+	before := sharedAt(k.at)
+	s.sit(k.at, true)
+	if during, after := sharedAt(k.at), sharedAt(k.at.Add(time.Second)); before != 4 || during != 3 || after != 4 {
+		t.Errorf("extra work may use %d cores, then %d, and a second later %d", before, during, after)
+	}
+}

@@ -13,6 +13,8 @@ import (
 const (
 	// extraPoll bounds how long a baseline call can lie unread behind extra work.
 	extraPoll = 80 * time.Microsecond
+	// widePoll is the same with several Ps, which share its cost.
+	widePoll = 25 * time.Microsecond
 	// baselinePoll is how often the gate reads its lanes when no baseline call can be
 	// waiting on it: behind baseline on a one-core host, or on a host that serves none.
 	baselinePoll = 400 * time.Microsecond
@@ -66,7 +68,9 @@ func (j *job) giveWay(now mono.Time, slice time.Duration) {
 	}
 	every := baselinePoll
 	if g.shared.Load() {
-		every = extraPoll
+		if every = extraPoll; procs > 1 {
+			every = widePoll
+		}
 	}
 	if full || allProcessors.filled(now, every, procs) {
 		// Baseline lay unread through a slice of each goroutine that joined. Any more time may have been its own.
