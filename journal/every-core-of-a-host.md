@@ -43,7 +43,7 @@ These halves share one control, and all but the last have the bug of section 2 a
 | Polls three times as often | 0.540 | 1.18 | 1.01, 1.05 | 3.17 |
 | Jobs do not act on baseline's arrival, so fewer are known to be paused | **0.586** | 1.19 | 1.02, 1.05 | 3.09 |
 
-The two kinds of polling gained nothing clear, and were dropped. Two more halves lost 230 s each to the hypervisor, and show nothing.
+The two kinds of polling gained no clear harvest, but see [the result](#the-result). Two more halves lost 230 s each to the hypervisor, and show nothing.
 
 **A bad window came back in one of the two halves with naps only.** Of its 110 slow requests, 61 were in the run's first 0.2 s. They lost their time on the hosts, unread for 12 ms and interrupted for 2, and not in the clients.
 None of the eleven quiet halves with moves or pushes had that. It fits threads that are still packed on few cores after an idle time, as [was seen before](threads-on-many-cores.md#that-was-not-enough). The raw files of the window of 2.5 are gone, so that it was the same is a guess.
@@ -69,6 +69,8 @@ One core has no other running thread, and the simulator does not make this check
 
 On four cores, a stall of under about 4 ms that ends with its job is now seen only by the late call that it causes.
 
+With that mended, jobs that act on baseline's arrival gain: 0.583 against 0.560, one half each on seed 8201.
+
 This and section 1 are enough to explain why real runs fell 0.06 to 0.08 under the simulator. Its [waits for a tick](the-simulators-costs.md) were fitted to both.
 
 ## 3. Broken windows on a quiet machine
@@ -80,7 +82,7 @@ Three, of 9 to 15 ms between 20 and 25 s, were mostly in Go's **sweeper**. The f
 
 The sweeper gives way often, but is always ready to run again. With one P, Go then reads the network only every 10 ms, and a request needs four reads.
 The rig gives a process of 28 clients one P, and lets it gather 256 MiB of garbage. The three processes get there at about the same time, and sooner with extra work, so the control has no stall in that window.
-`go test ./lab/node -run '^$' -bench Unread` measures it with no Ebb.
+`go test ./lab/node -run '^$' -bench Unread` shows it with no Ebb. The longest wait in a collection was 9.4 ms with one P and 2.9 with two, as means of ten.
 
 **This is not mended.** The SDK cannot make the runtime poll, and a second P for the clients would change the instrument in the treated half's favor, which needs a review.
 Nor does it explain the [windows of `mass-reclaim`](real-runs-of-0.6.md#the-two-unsettled-runs-of-06) whose requests queued on a few hosts while time was stolen. The one traced pair of `steady` lost 891 s to the hypervisor, and shows nothing.
@@ -96,3 +98,44 @@ A gate looked through all its waiting jobs each millisecond, at each cancellatio
 | Now | 2.2 | 3.1 | 3.7 | 4.6 |
 
 A queue is still looked through once a millisecond while baseline fills the host and some job could be reported as stuck, and when the gate describes a server that queues or batches.
+
+## 5. What a job costs
+
+The replica's process now uses 0.3 to 0.4 of a core beyond the work that it logs, as before, for a quarter more work. In a profile of it (`--profile`, 43.6 s of CPU):
+
+| | Share |
+|---|---|
+| The work, with the lab's own readings of the clock | 87% |
+| `Yield`, about 1 µs for each slice of 50; half of it is `sched_yield` | 3.9% |
+| Writing frames | 0.8% |
+| The lab's log | 0.5% |
+| The scheduler; Go's scheduler; reading frames | 0.4%, 0.4%, 0.2% |
+| Polls; moves | 0.2%, 0.05% |
+
+Nothing that is paid once for a job is large. Much of the 330 to 540 µs is paid by the slice, so it grows with the job. The one cut was that other Ps no longer stop for each poll, which gave the replica about 0.1 of a core.
+Yielding less often on a replica could gain under 0.005, and was not tried.
+
+## The result
+
+`go run -C bench ./manycores --out DIR -- --duration 44` at dbf98ede, which has that day's changes to the dispatcher too. The seeds were new, and the runs are shorter than the scenario's 75 s. No request failed.
+
+| Version | Seed | Verdict | Harvest, latency ignored | Median: ratio, ms | p99: ratio, worst window, ms | Stolen in both pairs |
+|---|---|---|---|---|---|---|
+| 0.5 | 8201 | inconclusive | 0.009 | 1.27, 12.8 | 1.33, 1.36, 37.5 | 143 s |
+| dbf98ede | | **inconclusive** | 0.583 | **1.26**, 12.1 | 1.06, **1.108**, 27.4 | |
+| 0.5 | 8202 | inconclusive | 0.410 | 1.18, 11.5 | 1.04, 1.14, 28.3 | 10 s |
+| dbf98ede | | **inconclusive** | 0.607 | **1.26**, 12.0 | 1.06, **1.105**, 27.2 | |
+| 0.5 | 8203 | pass | 0.396 | 1.14, 11.1 | 0.99, 1.05, 27.3 | 2 s |
+| dbf98ede | | pass | 0.605 | 1.201, 11.7 | 1.04, 1.08, 27.1 | |
+
+Harvest met its target of 0.58. The median missed its own of 1.20, and p99 had too little room, though in milliseconds it is no worse than with 0.5.
+Two in five requests attempt a plan, and over a quarter of those wait for one that is late or refused. The largest losses are `request_late` (0.07), `idle_shards` (0.06 to 0.07) and `machine` (0.04).
+
+With a neighbor on a fifth of two serving hosts ([`wide-neighbor.yaml`](../bench/scenarios/wide-neighbor.yaml), seed 8204), **p99 broke**: 1.16, and 1.25 at worst. 0.5 was inconclusive there, at 1.12 and 1.20. The slow calls lay unread for 21 ms.
+
+So two things were added:
+
+- When a baseline call ended on a full host, the next was still unread. The gate gave the core to a job, told its dispatcher, and took both back a slice later. It now polls first, and polls at every slice. In the table of variants, each alone had the lowest median of untouched requests: 1.01, against 1.02 to 1.06.
+- While offers and moves rest, the gate keeps a core free, as 0.5 does. A job's offer that goes to a neighbor starts such a rest too.
+
+**They have not been measured together.**
