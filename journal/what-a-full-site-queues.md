@@ -77,6 +77,33 @@ The second and third also slowed the retreat from a store whose reads are all sl
 - A shorter wait for cheap plans in a full pool cost 0.007 in `qs25`.
 - **No constant of admission lifts `qsix`** by over 0.005, of about twenty tried. With a quarter of the waits for the kernel's tick, it gets 0.59 to 0.60 at a median of 1.23, and 0.58 at 1.20.
 
+## Whole runs
+
+These are single pairs from seeds 7301 to 7303, before the trial replaced the older guards. Other changes of the time are in them too, such as the core that wide hosts no longer keep free.
+
+| Harvest, median | Before | After | With `--costs 0.5` |
+|---|---|---|---|
+| `practice/big-zone` | 0.684 to 0.701, 1.09 | 0.805 to 0.819, 1.02 | 0.834 and 0.837, 1.02 |
+| `steady --hosts 300 --form-cells` | 0.711 to 0.725, 1.18 | 0.730 to 0.734, 1.10 | 0.721, 1.09 (one seed) |
+| `practice/churn` | 0.678 to 0.688, 1.16 | 0.681 to 0.684, 1.09 | 0.680, 1.09 (one seed) |
+| `full-size-day --hosts 300`, one seed, latency inconclusive in both | 0.523, 1.13 | 0.592, 1.13 | |
+| `mass-reclaim` | 0.565 to 0.574 | 0.561 to 0.574 | |
+| `steady`, the mean of nine seeds | 0.643 | 0.643 | |
+
+With an early build of the trial, the first three were 0.808, 0.719 and 0.677, and `full-size-day` was 0.502.
+
+### On real processes
+
+A load generator sent 1,500 requests a second, with plans of 7.5 ms, to 16 slots. **The VM lost 8 to 13% of its time to the hypervisor**, and runs that were side by side dipped together, so these settle no target.
+
+| Enhanced, from 25 to 50 s | Before this entry's changes | With them and the trial: two runs | Their best 5 s | Target |
+|---|---|---|---|---|
+| Bursts of 10 ms in each 100 | 72% | 45%, 54% | 78% | 70% |
+| 98% cache hits | 87% | 47%; 70% with a stated room | 64%; 97% | 90% |
+| A tenfold step, over its 15 s | 1,261/s | 1,384/s, 1,906/s | 1,997/s | 1,900/s |
+
+After an overload at 24,000 requests a second, a relay was back at 6,000 plans a second in 3 s, where it had taken 13. The aim was 1 s, and what took the rest was not traced. With the trial, the plan was cut during that overload and still rested 12 s after it.
+
 ## What stands in the way
 
 On 300 one-core hosts the losses are the machine (0.038), calls (0.044), idle shards (0.040), the choice of plans (0.056), shards' work on plans that are dropped (0.024), and late or refused plans (0.036). The last two fall only as idle shards rise.
