@@ -35,7 +35,7 @@ These were rejected on paper:
 
 ## Against the lab's paired figures
 
-`go test -run xxx -v -bench PromiseAgainstPairs/steady-180s -benchtime 20x ./lab/sim` runs the shipped trial, and sets what the leader last said against the checker's ratios. Nothing was tuned on these seeds. `mass-reclaim` shares its seeds' traffic and coins with `steady`, so it adds little.
+`go test -run xxx -v -bench PromiseAgainstPairs/steady-180s -benchtime 20x ./lab/sim` runs the trial, and sets what the leader last said against the checker's ratios. `mass-reclaim` shares its seeds' traffic and coins with `steady`, so it adds little.
 
 | Scenario | Runs | Paired p99 | p99: held, of those stated | Median: held | Kept |
 |---|---|---|---|---|---|
@@ -45,7 +45,16 @@ These were rejected on paper:
 | `work-draws-steal` | 10 | 1.04 to 1.06 | 7 of 7 | 10 | 0 |
 | `work-draws-steal-slowly` | 6 | **1.12 to 1.36** | 2 of 2 | 5 | 0 |
 
-None said "broken", not even the last six. Three minutes are short: most of these intervals have only an upper bound.
+Three minutes are short: most of those intervals have only an upper bound. These runs are of 20 minutes.
+
+| Scenario | Runs | Paired p99 | p99: held | Median: held | Kept |
+|---|---|---|---|---|---|
+| `steady` | 5 | 1.01 | 5 | 5 | 3 |
+| `work-draws-steal-slowly` | 3 | 1.31 to 1.37 | **1** | **0** | 0, though one bound was 1.105 |
+| The same, allowing for stolen time, on those seeds and one more | 4 | 1.17 to 1.52 | 4 | 4 | 0 |
+
+The allowance raises the upper bounds by [5% for each 1%](stolen-time.md) that hypervisors take, from 1% on. Only the last row has it, and a later trial.
+**No run said "broken", though all 13 of `work-draws-steal-slowly` were.** Its estimates there are about 1, since a slice undoes little of the harm.
 
 ## What failed
 
