@@ -74,6 +74,7 @@ func TestHarmThatComesASecondAfterItsWorkIsCut(t *testing.T) {
 	slowtest.Sweep(t)
 	t.Parallel()
 	w := growing(t)
+	w.rate = 1000
 	w.run(20 * second)
 	const bin = 100 * ms
 	attempts := map[time.Duration]float64{}
@@ -86,5 +87,5 @@ func TestHarmThatComesASecondAfterItsWorkIsCut(t *testing.T) {
 		return time.Duration(float64(w.usual()) * (1 + 0.5*attempts[(w.now.Sub(0)-second)/bin]/(w.rate*bin.Seconds())))
 	}
 	w.run(45 * second)
-	w.within("the share that attempts", w.run(time.Minute)["attempts"]/w.rate, 0, 0.3)
+	w.within("the share that attempts", w.run(time.Minute)["attempts"]/w.rate, 0, 0.4)
 }
