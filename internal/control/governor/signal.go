@@ -1,7 +1,6 @@
 package governor
 
 import (
-	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -46,8 +45,6 @@ type signal struct {
 	least float64
 	// leftFor is for how long such a slowdown has been left to it, less the time that there was none.
 	leftFor time.Duration
-	// pastLoad follows the requests a second down at once, and up slowly.
-	pastLoad float64
 
 	spell *spell
 	probe *probe
@@ -225,8 +222,6 @@ func (s *signal) cover(like spell) {
 }
 
 func (s *signal) followSpell(elapsed time.Duration) {
-	load := s.recent.rate()
-	s.pastLoad = load - max(load-cmp.Or(s.pastLoad, load), 0)*fade(elapsed, loadMemory)
 	width := s.over(s.reference())
 	if width == 0 {
 		s.leftFor = max(s.leftFor-elapsed/2, 0)
@@ -234,10 +229,10 @@ func (s *signal) followSpell(elapsed time.Duration) {
 	}
 	if s.spell == nil && s.isForTrial(width) {
 		// A trial misses harm that comes long after its work, and a probe's long pause does not.
-		if load > loadRose*s.pastLoad { // More requests are the likelier cause.
-			elapsed /= 4
+		if s.window(width, 0).mean()-s.reference().mean() > lastingFrom {
+			s.leftFor += elapsed
 		}
-		if s.leftFor += elapsed; s.leftFor < trialFirst || math.IsInf(s.least, 1) {
+		if s.leftFor < trialFirst || math.IsInf(s.least, 1) {
 			return
 		}
 	}

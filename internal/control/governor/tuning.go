@@ -14,8 +14,8 @@ const (
 	slowerBy, jitter = 0.04, 500 * time.Microsecond
 	// Where a trial judges lesser slowdowns, only one of gross is trouble.
 	gross = math.Ln2
-	// A lesser one is trouble too once it has outlasted the trial for trialFirst, or four times that if the load has risen by loadRose within loadMemory.
-	trialFirst, loadRose, loadMemory = 15 * time.Second, 1.15, 2 * time.Minute
+	// One of lastingFrom is trouble too, once it has outlasted the trial for trialFirst.
+	lastingFrom, trialFirst = 0.22, 10 * time.Second
 	// It judges them all for shakyFor after hosts have lost over shakyFrom of their time.
 	shakyFrom, shakyFor = 0.01, 10 * time.Second
 	// Queues grow faster than the requests in them, by about swellPower. That excuses a slowdown of up to mostSwell, short of a burst of burstRatio.
