@@ -10,6 +10,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/client/choose"
 	"github.com/lanternfeed/ebb/internal/control/governor"
 	"github.com/lanternfeed/ebb/internal/control/trial"
+	"github.com/lanternfeed/ebb/internal/harm"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -27,6 +28,9 @@ func (b *Brain) govern(elapsed time.Duration, r *pb.ClientReport) {
 	covered := time.Duration(ratio(r.GetClientSeconds(), b.traffic.clients) * float64(time.Second))
 	s := governor.Step{Elapsed: elapsed, Covered: covered, Endpoints: r.GetEndpoints(), Tried: trial.Covers(r), Stolen: b.stolen()}
 	b.urgent = b.scope.Advance(s) || b.urgent
+	if b.trial.SetRival(harm.NoRival); slices.ContainsFunc(b.scope.Cuts(), governor.IsTest) {
+		b.trial.SetRival(harm.RivalTesting)
+	}
 	b.out.Step = new(b.scope.Shared(s))
 	b.cellCuts = keepLast(append(b.cellCuts, r.GetCuts()), int(reportCovers/step))
 }

@@ -44,6 +44,7 @@ type Runner struct {
 	gaveWay int64
 	terms   *pb.Trial
 	plans   map[string]*followed
+	rival   harm.Rival
 	// promises is nil in a cell.
 	promises promises
 }
@@ -139,7 +140,7 @@ func (r *Runner) giveWay(slice int64, rise float64) {
 	if since := slice - r.gaveWay; rise > leastRise && (since > giveWayEvery || since < 0) {
 		r.gaveWay = slice
 	}
-	if r.trial.SetRival(harm.NoRival); slice-r.gaveWay < giveWayFor && r.testing < 0.5 {
+	if r.trial.SetRival(r.rival); slice-r.gaveWay < giveWayFor && r.testing < 0.5 {
 		r.trial.SetRival(harm.RivalTesting)
 	}
 }
@@ -170,7 +171,10 @@ func (r *Runner) publish() {
 }
 
 // SetRival is [harm.Trial.SetRival].
-func (r *Runner) SetRival(rival harm.Rival) { r.trial.SetRival(rival) }
+func (r *Runner) SetRival(rival harm.Rival) {
+	r.rival = rival
+	r.trial.SetRival(rival)
+}
 
 // Terms returns the same pointer until they change.
 func (r *Runner) Terms() *pb.Trial { return r.terms }
