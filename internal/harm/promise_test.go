@@ -36,39 +36,49 @@ func find(w harmtest.World, seed uint64) (found []harm.Finding, truth *harmtest.
 	return found, truth
 }
 
-func TestThePromisesIntervalsHoldThePairedFigures(t *testing.T) {
+// heldShare fails if too many of a world's intervals miss. It returns the share of all runs that have an interval which holds p99.
+func heldShare(t *testing.T, world func(uint64) harmtest.World) float64 {
 	slowtest.Sweep(t)
 	const runs = 40
 	misses := func(r harm.Ratio, truth float64) bool { return r.High > 0 && (truth < r.Low || truth > r.High) }
-	for name, world := range map[string]func(uint64) harmtest.World{
-		"quiet":   always(harmtest.Quiet(400)),
-		"harmed":  always(harmtest.Quiet(400).With(harmtest.Harm{Tail: 0.6})),
-		"busy VM": func(s uint64) harmtest.World { return harmtest.Busy(400, s) },
-	} {
-		var stated, p99, median, wrong int
-		standings := map[harm.Standing]int{}
-		for seed := range uint64(runs) {
-			found, truth := find(world(firstSeed+seed), firstSeed+seed)
-			f := found[len(found)-1]
-			if standings[f.Standing]++; f.Standing == harm.Broken && truth.P99 < 1.05 || f.Standing == harm.Kept && truth.P99 > 1.15 {
-				wrong++
-			}
-			if f.P99.High > 0 {
-				stated++
-			}
-			if misses(f.P99, truth.P99) {
-				p99++
-			}
-			if misses(f.Median, truth.Median) || f.Median.High == 0 {
-				median++
-			}
+	var stated, p99, median, wrong int
+	standings := map[harm.Standing]int{}
+	for seed := range uint64(runs) {
+		found, truth := find(world(firstSeed+seed), firstSeed+seed)
+		f := found[len(found)-1]
+		if standings[f.Standing]++; f.Standing == harm.Broken && truth.P99 < 1.05 || f.Standing == harm.Kept && truth.P99 > 1.15 {
+			wrong++
 		}
-		t.Logf("%s: %d of %d intervals miss p99, and %d of %d the median; %d kept, %d broken, %d wrongly",
-			name, p99, stated, median, runs, standings[harm.Kept], standings[harm.Broken], wrong)
-		if float64(p99) > 0.15*float64(stated) || median > 0.15*runs || wrong > runs/20 || stated < runs/5 {
-			t.Errorf("%s: too many intervals miss", name)
+		if f.P99.High > 0 {
+			stated++
+		}
+		if misses(f.P99, truth.P99) {
+			p99++
+		}
+		if misses(f.Median, truth.Median) || f.Median.High == 0 {
+			median++
 		}
 	}
+	t.Logf("%d of %d intervals miss p99, and %d of %d the median; %d kept, %d broken, %d wrongly",
+		p99, stated, median, runs, standings[harm.Kept], standings[harm.Broken], wrong)
+	if float64(p99) > 0.15*float64(stated) || median > 0.15*runs || wrong > runs/20 || stated < runs/5 {
+		t.Error("too many intervals miss")
+	}
+	return float64(stated-p99) / runs
+}
+
+func TestThePromisesIntervalsHoldThePairedFigures(t *testing.T) {
+	for name, world := range map[string]harmtest.World{"quiet": harmtest.Quiet(400), "harmed": harmtest.Quiet(400).With(harmtest.Harm{Tail: 0.6})} {
+		if held := heldShare(t, always(world)); held < 0.85 {
+			t.Errorf("%s: %.2f of the runs have an interval that holds p99", name, held)
+		}
+	}
+}
+
+// This test is expected to fail: journal/changed-tests-of-0.6.md.
+func TestThePromiseHasAnIntervalOnABusyVM(t *testing.T) {
+	held := heldShare(t, func(s uint64) harmtest.World { return harmtest.Busy(400, s) })
+	knownbug.Shows(t, held < 0.85, fmt.Sprintf("%.2f of the runs have an interval that holds p99", held))
 }
 
 // steady has 500 requests in each slice, of which 10 are slow. Each slice has a pace of its own.

@@ -21,7 +21,7 @@ func TestTheDemoIsAtFullCoverageBeforeItsReclaim(t *testing.T) {
 	}
 	calm := regexp.MustCompile(`(?m)^((warmup|duration)_s:.*|events:(?s:.*))`).ReplaceAllString(demo.Source, "")
 	// coverage is that of the largest demo with no events, between two times that count from the reclaim's.
-	// It leaves out up to two slices that a routine toss turned off, each of which is a twentieth of 4 s.
+	// It leaves out one slice that a routine toss may have turned off, which is a twentieth of 4 s.
 	coverage := func(from, to scenario.Seconds) float64 {
 		reclaim := demo.Events[0].AtS
 		s, err := scenario.Parse(fmt.Appendf(nil, "%swarmup_s: %g\nduration_s: %g", calm, reclaim+from, reclaim+to))
@@ -47,7 +47,7 @@ func TestTheDemoIsAtFullCoverageBeforeItsReclaim(t *testing.T) {
 		}
 		var all, got float64
 		for i, off := s.WarmupS.Duration()/bin, time.Duration(0); i < s.DurationS.Duration()/bin; i++ {
-			if enhanced[i] == 0 && off < 2*harm.Slice {
+			if enhanced[i] == 0 && off < harm.Slice {
 				off += bin
 			} else {
 				all, got = all+requests[i], got+enhanced[i]

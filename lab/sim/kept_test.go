@@ -99,8 +99,7 @@ func (r *replay) runUpTo(pairs int) {
 // It fails for any that stays over that share, and for any other promise that is not kept and not named.
 func (r *replay) hold(pairs int, mayBeOver func(check.Unheld) float64, except ...report.Promise) {
 	for r.runUpTo(pairs); ; r.runUpTo(min(r.pairs+2, check.MaxPairs)) {
-		// A window that the run's end cuts short may have under 100 requests in all. One of those is no share.
-		over := slices.DeleteFunc(r.judge.Unheld(), func(t check.Unheld) bool { return float64(t.Over) <= max(mayBeOver(t)*float64(t.Requests), 1) })
+		over := slices.DeleteFunc(r.judge.Unheld(), func(t check.Unheld) bool { return float64(t.Over) <= mayBeOver(t)*float64(t.Requests) })
 		beyondChance := func(t check.Unheld) bool {
 			allowed := mayBeOver(t) * float64(t.Requests)
 			return float64(t.Over) > allowed+3*math.Sqrt(allowed)

@@ -2,16 +2,14 @@ package sim
 
 import (
 	"testing"
-	"time"
 
-	"github.com/lanternfeed/ebb/lab/raw"
 	"github.com/lanternfeed/ebb/lab/scenario"
 )
 
 // This is the traffic of package rig's tests, which cannot hold real processes to a time.
 func TestExtraWorkStartsSoonInThinTraffic(t *testing.T) {
 	t.Parallel()
-	o := Options{Shape: scenario.Shape{Hosts: 6}, ExactPairs: true, Scenario: parse(t, `duration_s: 9
+	rep := mustRun(t, Options{Shape: scenario.Shape{Hosts: 6}, ExactPairs: true, Scenario: parse(t, `duration_s: 9
 service: {timeout_ms: 20000, baseline_cpu_ms: 30}
 traffic: {load: 0.15}
 segments:
@@ -22,25 +20,8 @@ events:
   - {at_s: 3, kind: network, target: [opportunistic], delay_ms: 2, for_s: 0.5}
 expect:
   checks:
-    - {metric: attempts, window_s: [5, 7], min: 1, why: a plan starts with an eighth of its requests}`)}
-	rep := mustRun(t, o)
+    - {metric: attempts, window_s: [5, 6], min: 1, why: the first cutoff takes 5 s}`)})
 	if !rep.Checks[0].OK || !(rep.Coverage > 0) || rep.Records.Acknowledged == 0 {
 		t.Errorf("coverage is %v, with %d records acknowledged: %+v", rep.Coverage, rep.Records.Acknowledged, rep.Checks)
-	}
-	o.Seed, o.progress = o.Scenario.Seed, &progress{}
-	w, err := newWorld(&o, 0, raw.Treated, nil)
-	if err != nil {
-		t.Fatal(err)
-	}
-	recording, err := w.simulate(t.Context())
-	if err != nil {
-		t.Fatal(err)
-	}
-	var won bool
-	err = recording.Requests.Each(func(r *raw.Request) {
-		won = won || r.Scheduled < 6*time.Second && (r.Reason == "throttled" || r.Label == raw.Enhanced)
-	})
-	if err != nil || !won {
-		t.Errorf("the first cutoff takes 5 s, but no request had won a plan by 6 s: %v", err)
 	}
 }

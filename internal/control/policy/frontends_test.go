@@ -37,7 +37,7 @@ func TestHarmAtFrontEndsIsCutAndWorkComesBack(t *testing.T) {
 
 	harm = 1
 	w.run(20 * second)
-	w.within("attempts under harm", w.run(5 * second)["attempts"]/free, 0, 0.4)
+	w.within("attempts under harm", w.run(5 * second)["attempts"]/free, 0.02, 0.4)
 	w.within("the cutoff under harm, over the p99 with none", millis(w.cutoff())/60, 0.8, 1)
 	w.blames("big", "guard", "big", 0.3)
 
