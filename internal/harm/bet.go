@@ -25,7 +25,7 @@ func (s *signal) open(w *work) {
 	var most float64
 	for i := range g.odds {
 		for k := range sizes {
-			if sizes[k]*w.sets[i/len(shapes)].steady <= harmful {
+			if sizes[k]*w.settled(i) <= harmful {
 				g.odds[i][k] = 0
 			}
 			most = max(most, g.odds[i][k])

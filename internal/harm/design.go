@@ -20,7 +20,7 @@ func (t *Trial) pay(p *Phase) {
 // design is the phase that suits the present doubt.
 func (t *Trial) design(now *Phase) Phase {
 	p := Phase{Length: 1, Off: t.cfg.Routine}
-	if t.cfg.Breaker && !t.broke && t.work.starting() && t.readsTrends() {
+	if t.cfg.Breaker && !t.broke && !t.yields && t.work.starting() && t.readsTrends() {
 		p.Off = startOff
 	}
 	doubt := t.worst.most()
@@ -54,7 +54,11 @@ func (t *Trial) design(now *Phase) Phase {
 		p = Phase{Length: 1, Off: 1}
 	}
 	for _, each := range t.work.plans {
-		p.Plans = append(p.Plans, Level{each.Plan, math.Exp2(math.Round(stepsInOctave*math.Log2(each.Level*t.hold.share())) / stepsInOctave)})
+		share := math.Exp2(math.Round(stepsInOctave*math.Log2(each.Level*t.hold.share())) / stepsInOctave)
+		if each.Rest > 0 && each.Level <= leastLevel { // Even one request may be too much.
+			share = 0
+		}
+		p.Plans = append(p.Plans, Level{each.Plan, share})
 	}
 	return p
 }

@@ -11,11 +11,14 @@ type hold struct {
 	// forLatency is found by trying, as a queue shows nothing under its capacity. near says that it has shown something.
 	forLatency float64
 	near       bool
+	// tripped says that the breaker has lowered it. tried is what it was when the breaker then opened again, or 1.
+	tripped bool
+	tried   float64
 	// forLoss is what the model says.
 	forLoss float64
 }
 
-func released() hold { return hold{forLatency: 1, forLoss: 1} }
+func released() hold { return hold{forLatency: 1, tried: 1, forLoss: 1} }
 
 func (h *hold) share() float64 { return min(h.forLatency, h.forLoss) }
 
@@ -45,16 +48,23 @@ func (t *Trial) seekHold(tossed arm) {
 	switch dose := t.work.dose(); {
 	case t.breaker.open:
 		// The longer a queue takes to drain, beside the moment that it had to fill, the less room it has.
-		h.forLatency, h.near = max(takesHold/max(t.breaker.age+1, takesHold)/2, firstLevel), false
+		if t.breaker.age == 0 {
+			if h.tried = 1; h.tripped {
+				h.tried = h.forLatency
+			}
+		}
+		h.forLatency, h.near, h.tripped = max(h.tried*max(takesHold/max(t.breaker.age+1, takesHold)/2, firstLevel), leastLevel), h.tried < 1, true
 	case t.breaker.excused > 0 && !feared: // The trouble has outlasted the breaker.
 		h.forLatency = 1
-	case tossed != allOn || dose < firstLevel/2:
+	case tossed != allOn || dose < min(h.forLatency, firstLevel)/2:
 	case excess > 1:
-		h.forLatency, h.near = min(h.forLatency, max(dose/min(excess, farRung), firstLevel)), true
+		h.forLatency, h.near = min(h.forLatency, max(dose/min(excess, farRung), leastLevel)), true
 	case h.near && feared:
 		h.forLatency = min(max(h.forLatency, dose*nearRung), 1)
 	default:
 		h.forLatency = min(max(h.forLatency, dose*farRung), 1)
 	}
-	h.near = h.near && h.forLatency < 1
+	if h.forLatency == 1 {
+		h.near, h.tripped, h.tried = false, false, 1
+	}
 }

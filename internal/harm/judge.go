@@ -17,7 +17,7 @@ func (t *Trial) believe() {
 			if slow && rise > lastingFrom {
 				shares = lastingShapes
 			}
-			s.stake(&t.work, trust*p.symptom, rise, shares)
+			s.stake(&t.work, trust*p.symptom, rise, t.explaining(s, rise, shares))
 			some, steep = true, steep || rise > steepFrom && s.kind != loss
 		}
 		if s.kind != loss && s.watch.passed() && t.hold.forLatency == 1 { // Under a hold it would pass anyway.
@@ -39,10 +39,18 @@ func (t *Trial) believe() {
 	cleared := t.breaker.advance(trouble, drains)
 	for _, s := range t.signals {
 		if s.troubled && cleared > 0 {
-			s.stake(&t.work, trust*clearedStake, cleared, clearedShapes)
+			s.stake(&t.work, trust*clearedStake, cleared, t.explaining(s, cleared, clearedShapes))
 		}
 		s.troubled = s.troubled && t.breaker.open
 	}
+}
+
+// explaining returns the shapes that a rise is put down to. No size is large enough for one that came with very little work.
+func (t *Trial) explaining(s *signal, rise float64, shares byShape) byShape {
+	if s.kind != loss && len(t.work.sets) > 0 && min(rise, 1.5) > sizes[len(sizes)-1]*t.work.sets[0].steady*t.hold.tried {
+		return cliffShapes
+	}
+	return shares
 }
 
 // judge convicts, or lets levels grow. It reports whether it convicted.
@@ -75,6 +83,9 @@ func (t *Trial) judge(alone bool) bool {
 		if doubt > retreatFrom || t.breaker.open {
 			p.retreat()
 		}
+		if t.yields && t.cfg.Breaker { // The rival must find the work as it left it.
+			continue
+		}
 		p.grow(pace, doubt > growUnder || p.Strikes > 0 && blame[i] > regrowUnder)
 	}
 	return false
@@ -95,6 +106,9 @@ func (t *Trial) convict(s *signal, suspect suspicion) {
 	hold, size := t.hold.share(), suspect.size*t.hold.share()
 	if t.hold.near {
 		size = max(size, leastVisible)
+	}
+	if t.hold.tried < 1 { // The breaker has tripped under the hold.
+		size = max(size, gross)
 	}
 	share := max(hold*min(harmless/size, mildestCut), deepestCut*hold)
 	if t.hold.near { // It ran in about half of the slices.

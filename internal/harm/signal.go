@@ -71,10 +71,10 @@ func (s *signal) stake(w *work, chance, rise float64, shares byShape) {
 		if !s.focused(w) {
 			set.prior = 1
 		}
-		if rise > 0 {
-			weights = sizesAround(1.3*min(rise, 1.5)/max(set.steady, leastLevel), 0.5)
-		}
 		for lag, share := range shares {
+			if rise > 0 && share > 0 {
+				weights = sizesAround(1.3*min(rise, 1.5)/max(w.settled(i*len(shapes)+lag), leastLevel), 0.5)
+			}
 			for k, weight := range weights {
 				s.odds[i*len(shapes)+lag][k] += added * set.prior * share * weight
 			}

@@ -22,7 +22,7 @@ func (s *signal) suspicion(w *work) suspicion {
 		set, shape := &w.sets[i/len(shapes)], &shapes[i%len(shapes)]
 		var chance float64
 		for k, o := range s.odds[i] {
-			effect := sizes[k] * set.steady
+			effect := sizes[k] * w.settled(i)
 			if o /= total; effect <= harmful || o < negligible {
 				continue
 			}

@@ -47,6 +47,8 @@ type shape struct {
 	late bool
 	// Work under the share knee of the present level does nothing.
 	knee float64
+	// cliff says that any work at all has the whole effect. No size could otherwise explain gross harm at a low level.
+	cliff bool
 }
 
 var shapes = [...]shape{
@@ -56,6 +58,7 @@ var shapes = [...]shape{
 	{lag: 0.4 * second, drain: 10, trust: 0.8},
 	{lag: 3 * second, drain: 10, trust: 0.3},
 	{late: true, trust: 1},
+	{lag: 0.4, drain: 0.2, trust: 1, cliff: true},
 }
 
 type byShape = [len(shapes)]float64
@@ -74,6 +77,9 @@ var priors = [...]struct {
 	tail: {0.11, 0.03, 0.3, byShape{0.73, 0.05, 0.05, 0.1, 0.05, 0.02}, byShape{0.68, 0.1, 0.1, 0.08, 0.02, 0.02}, 4.8, 0.08, 1.5},
 	loss: {0.71, 0.15, 0.05, byShape{0.09, 0, 0, 0.61, 0.3}, byShape{0.2, 0, 0, 0.75, 0.05}, 3.5, 0.32, 0.55},
 }
+
+// cliffShapes is for a rise that no size could explain otherwise.
+var cliffShapes = byShape{len(shapes) - 1: 1}
 
 // These are the shapes of a lasting rise, and of trouble that the breaker has cleared.
 var lastingShapes, clearedShapes = byShape{0.2, 0.05, 0.05, 0.3, 0.4}, byShape{0.3, 0.3, 0.3, 0.1, 0}
@@ -159,7 +165,7 @@ const (
 )
 
 // How levels rise.
-const firstLevel, leastLevel = 1.0 / 8, 1.0 / 64
+const firstLevel, leastLevel = 1.0 / 8, 1.0 / 512
 
 const (
 	// A new plan's level rises from nothing to all in startTakes, while the doubt is under growUnder. It is new for settleTakes more.

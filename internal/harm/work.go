@@ -2,6 +2,7 @@ package harm
 
 import (
 	"cmp"
+	"math"
 	"slices"
 )
 
@@ -99,7 +100,7 @@ func (w *work) formSets() {
 	w.exposures = make([]float64, len(w.sets)*len(shapes))
 	w.measure()
 	for i := range w.exposures {
-		w.exposures[i] = w.sets[i/len(shapes)].steady
+		w.exposures[i] = w.settled(i)
 	}
 }
 
@@ -140,6 +141,15 @@ func (w *work) measure() {
 	}
 }
 
+// settled is what an exposure would come to with no test.
+func (w *work) settled(i int) float64 {
+	steady := w.sets[i/len(shapes)].steady
+	if shapes[i%len(shapes)].cliff && steady > 0 {
+		return 1
+	}
+	return steady
+}
+
 // expose returns the exposures that follow before, after the present slice under some arm.
 func (w *work) expose(before []float64, phase *Phase, a arm) []float64 {
 	doses, after := make([]float64, len(w.plans)), make([]float64, len(before))
@@ -152,7 +162,10 @@ func (w *work) expose(before []float64, phase *Phase, a arm) []float64 {
 			i := s*len(shapes) + k
 			over := max(dose-shape.knee*w.sets[s].steady, 0) / (1 - shape.knee)
 			after[i] = before[i] + max((over-before[i])/(1+shape.lag), -shape.drain)
-			if shape.late {
+			if shape.cliff && w.sets[s].steady > 0 {
+				ran := w.share(&w.sets[s], func(i int, p *plan) float64 { return p.usual * math.Ceil(min(phase.dose(a, p.Plan), p.allowed)) })
+				after[i] = before[i] + max((ran-before[i])/(1+shape.lag), -shape.drain)
+			} else if shape.late {
 				after[i] = before[i-k]
 			}
 		}
