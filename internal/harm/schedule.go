@@ -1,6 +1,7 @@
 package harm
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -11,6 +12,8 @@ const (
 	Slice = 200 * time.Millisecond
 	// Washout is the start of a slice, whose requests still meet the work of the slice before. They are not counted.
 	Washout = 40 * time.Millisecond
+
+	rampSlices = 5
 )
 
 // SliceAt returns the slice that a clock reads, and whether its washout is over.
@@ -104,6 +107,15 @@ func (p *Phase) dose(a arm, plan string) float64 {
 	return p.Plans[i].Share
 }
 
+// opening is the share of the levels that a slice has. A long turn begins low, since the work may have become far more
+// harmful during a turn without it, and it takes about rampSlices to stop it.
+func (p *Phase) opening(slice int64) float64 {
+	if p.Length <= rampSlices {
+		return 1
+	}
+	return math.Exp2(float64(min(slice-p.turn(slice)-rampSlices, 0)))
+}
+
 // At returns the phase that holds in a slice, or nil if there are none.
 func (s *Schedule) At(slice int64) *Phase {
 	for i := len(s.Phases) - 1; i >= 0; i-- {
@@ -120,5 +132,5 @@ func (s *Schedule) Dose(slice int64, plan string) float64 {
 	if p == nil {
 		return 1
 	}
-	return p.dose(p.toss(s.Seed, slice), plan)
+	return p.opening(slice) * p.dose(p.toss(s.Seed, slice), plan)
 }

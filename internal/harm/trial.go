@@ -90,6 +90,7 @@ func (t *Trial) Observe(r Reading, next int64) (changed bool) {
 		t.placeBets(phase)
 	}
 	tossed := phase.toss(t.cfg.Seed, r.Slice)
+	t.work.held = 1 - phase.opening(r.Slice)
 	t.followBets(phase, tossed)
 	t.work.do(phase, tossed)
 	t.believe()

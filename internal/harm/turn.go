@@ -4,8 +4,9 @@ import "slices"
 
 // Turn is what a schedule allows in one slice. The zero value allows everything.
 type Turn struct {
-	phase  *Phase
-	tossed arm
+	phase   *Phase
+	tossed  arm
+	opening float64
 }
 
 // Turn tosses a slice's coin.
@@ -14,7 +15,7 @@ func (s *Schedule) Turn(slice int64) Turn {
 	if p == nil {
 		return Turn{}
 	}
-	return Turn{p, p.toss(s.Seed, slice)}
+	return Turn{p, p.toss(s.Seed, slice), p.opening(slice)}
 }
 
 // Dose is the share of the requests that win a plan and may attempt it.
@@ -22,7 +23,7 @@ func (t Turn) Dose(plan string) float64 {
 	if t.phase == nil {
 		return 1
 	}
-	return t.phase.dose(t.tossed, plan)
+	return t.opening * t.phase.dose(t.tossed, plan)
 }
 
 // Explores reports whether a plan may be tried on a few requests that have not won it. One that

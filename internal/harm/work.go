@@ -16,6 +16,8 @@ type work struct {
 	staked float64
 	// done is the present slice's, in the unit of Use.Wanted.
 	done float64
+	// held is the share of the levels that the present slice's turn has yet to open.
+	held float64
 }
 
 // A set is plans that may share the blame: all, those that are not apart, one alone, or all but one. The first is all.
@@ -127,12 +129,12 @@ func (w *work) steady() (sum float64) {
 func (w *work) do(phase *Phase, tossed arm) {
 	w.exposures, w.done = w.expose(w.exposures, phase, tossed), 0
 	for _, p := range w.plans {
-		w.done += p.does(phase, tossed)
+		w.done += w.does(p, phase, tossed)
 	}
 }
 
-func (p *plan) does(phase *Phase, a arm) float64 {
-	return p.wanted * min(phase.dose(a, p.Plan), p.allowed)
+func (w *work) does(p *plan, phase *Phase, a arm) float64 {
+	return p.wanted * min((1-w.held)*phase.dose(a, p.Plan), p.allowed)
 }
 
 func (w *work) measure() {
@@ -154,7 +156,7 @@ func (w *work) settled(i int) float64 {
 func (w *work) expose(before []float64, phase *Phase, a arm) []float64 {
 	doses, after := make([]float64, len(w.plans)), make([]float64, len(before))
 	for i, p := range w.plans {
-		doses[i] = p.does(phase, a)
+		doses[i] = w.does(p, phase, a)
 	}
 	for s := range w.sets {
 		dose := w.share(&w.sets[s], func(i int, _ *plan) float64 { return doses[i] })

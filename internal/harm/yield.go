@@ -19,6 +19,9 @@ func (t *Trial) yield(steep bool) {
 	if t.waited++; steep && t.rival == RivalReady && t.waited > waitsEvery && t.work.whole() {
 		t.waited = 0
 	}
+	if t.rival == RivalTesting { // It watches for a relapse for a moment after it has ended.
+		t.waited = 0
+	}
 	t.yields = t.rival == RivalTesting || t.rival == RivalReady && t.waited < waitsFor
 	if t.unsettled--; t.cfg.Breaker && (t.breaker.open || t.rival == RivalTesting) {
 		t.unsettled = unsettledFor
