@@ -34,7 +34,7 @@ func (t *Trial) design(now *Phase) Phase {
 		} else {
 			from += (test.tiredFrom - from) * min(t.tired/mostTired, 1)
 		}
-		if t.broke || t.yields || settles < from || settles < settlesMost*doubt && t.hold.forLatency == 1 {
+		if t.broke || t.yields || settles < from || settles < settlesMost*doubt && !t.hold.seeks() {
 			continue
 		}
 		p.Length, p.Off = int64(test.length), test.off
@@ -53,8 +53,12 @@ func (t *Trial) design(now *Phase) Phase {
 	if t.breaker.open {
 		p = Phase{Length: 1, Off: 1}
 	}
+	held := t.hold.share()
+	if p.Length > rampSlices && !t.hold.seeks() { // It opens from low by itself.
+		held = t.hold.forLoss
+	}
 	for _, each := range t.work.plans {
-		share := math.Exp2(math.Round(stepsInOctave*math.Log2(each.Level*t.hold.share())) / stepsInOctave)
+		share := math.Exp2(math.Round(stepsInOctave*math.Log2(each.Level*held)) / stepsInOctave)
 		if each.Rest > 0 && each.Level <= leastLevel { // Even one request may be too much.
 			share = 0
 		}

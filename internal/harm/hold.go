@@ -11,9 +11,11 @@ type hold struct {
 	// forLatency is found by trying, as a queue shows nothing under its capacity. near says that it has shown something.
 	forLatency float64
 	near       bool
-	// tripped says that the breaker has lowered it. tried is what it was when the breaker then opened again, or 1.
+	// tripped says that the breaker has lowered it. tried is what it was when that last opened.
 	tripped bool
 	tried   float64
+	// idle counts the slices since the last with any work.
+	idle float64
 	// forLoss is what the model says.
 	forLoss float64
 }
@@ -22,39 +24,35 @@ func released() hold { return hold{forLatency: 1, tried: 1, forLoss: 1} }
 
 func (h *hold) share() float64 { return min(h.forLatency, h.forLoss) }
 
+// seeks reports whether latency has lowered it.
+func (h *hold) seeks() bool { return h.near || h.tripped }
+
 // seekHold takes a slice. A scope with no breaker hears too late to seek, and leaves that to those that have one.
 func (t *Trial) seekHold(tossed arm) {
-	if !t.cfg.Breaker || t.broke || t.yields {
-		t.hold = released()
+	if !t.cfg.Breaker {
 		return
 	}
-	h := &t.hold
-	h.forLoss = min(h.forLoss*math.Exp2(1/lossHoldDoubles), 1)
-	// excess is the most by which the slice's wait was longer than a test needs it to be.
-	excess, feared := 0.0, false
-	for _, s := range t.signals {
-		switch doubt := s.suspect.most(); {
-		case s.unheard >= second:
-		case s.kind == loss && doubt > lossHoldFrom:
-			h.forLoss = min(h.forLoss, max(lossNoises*s.suspect.noise/s.suspect.size, firstLevel))
-		case s.kind != loss && s.say == 1 && (doubt > tests[0].from || h.forLatency < 1):
-			if feared = feared || doubt > tests[0].from; !s.now.paused && s.now.noise > 0 {
-				over := s.now.level - max(s.watch.usual, slices.Min(s.watch.latest[:]))
-				excess = max(excess, math.Expm1(over)/math.Expm1(max(leastVisible, visibleNoises*s.forecast.noticeable(0))))
-			}
-		}
+	h, dose := &t.hold, t.work.dose()
+	if h.idle++; dose > 0 || t.work.steady() == 0 {
+		h.idle = 0
 	}
-	// Only a slice that had work moves it, and from the dose of that slice, since later ones are not yet read.
-	switch dose := t.work.dose(); {
-	case t.breaker.open:
-		// The longer a queue takes to drain, beside the moment that it had to fill, the less room it has.
+	h.forLoss = min(h.forLoss*math.Exp2(1/lossHoldDoubles), 1, t.lossHold())
+	excess, feared := t.excess()
+	// It rises only by rungs, and from the dose of a slice that had work, since later ones are not yet read.
+	switch {
+	case t.breaker.open && (!t.broke || t.dire > 0):
 		if t.breaker.age == 0 {
-			if h.tried = 1; h.tripped {
-				h.tried = h.forLatency
-			}
+			h.tried = h.forLatency
 		}
-		h.forLatency, h.near, h.tripped = max(h.tried*max(takesHold/max(t.breaker.age+1, takesHold)/2, firstLevel), leastLevel), h.tried < 1, true
-	case t.breaker.excused > 0 && !feared: // The trouble has outlasted the breaker.
+		// The longer a queue takes to drain, beside the moment that it had to fill, the less room it has.
+		share := max(takesHold/max(t.breaker.age+1, takesHold)/2, firstLevel)
+		if t.dire > 0 {
+			share = idleHold
+		}
+		h.forLatency, h.near, h.tripped = max(h.tried*share, leastLevel), h.tried < 1, true
+	case h.idle > idleFor: // The work may have become far more harmful unseen.
+		h.forLatency = min(h.forLatency, idleHold)
+	case t.breaker.excused > 0 && !feared && h.tried == 1 && h.tripped && t.dire <= 0: // The trouble has outlasted the breaker.
 		h.forLatency = 1
 	case tossed != allOn || dose < min(h.forLatency, firstLevel)/2:
 	case excess > 1:
@@ -67,4 +65,29 @@ func (t *Trial) seekHold(tossed arm) {
 	if h.forLatency == 1 {
 		h.near, h.tripped, h.tried = false, false, 1
 	}
+}
+
+func (t *Trial) lossHold() float64 {
+	hold := 1.0
+	for _, s := range t.signals {
+		if s.kind == loss && s.unheard < second && s.suspect.most() > lossHoldFrom && !t.broke {
+			hold = min(hold, max(lossNoises*s.suspect.noise/s.suspect.size, firstLevel))
+		}
+	}
+	return hold
+}
+
+// excess is the most by which the slice's wait was longer than a test needs it to be. feared says that latency is in doubt.
+func (t *Trial) excess() (excess float64, feared bool) {
+	for _, s := range t.signals {
+		doubted := s.suspect.most() > tests[0].from
+		if s.kind == loss || s.say < 1 || s.unheard >= second || t.broke || t.yields || !doubted && t.hold.forLatency == 1 {
+			continue
+		}
+		if feared = feared || doubted; !s.now.paused && s.now.noise > 0 {
+			over := s.now.level - max(s.watch.usual, slices.Min(s.watch.latest[:]))
+			excess = max(excess, math.Expm1(over)/math.Expm1(max(leastVisible, visibleNoises*s.forecast.noticeable(0))))
+		}
+	}
+	return excess, feared
 }

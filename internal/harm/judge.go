@@ -27,13 +27,16 @@ func (t *Trial) believe() {
 			s.stake(&t.work, p.growth, 0, p.shapes)
 		}
 		if over := s.watch.trouble(); over > 0 && s.kind != loss && s.say == 1 && s.unheard < second && t.cfg.Breaker {
-			trouble, drains, s.troubled = max(trouble, over), drains || s.watch.drains(), true
+			trouble, drains, s.troubled = max(trouble, over), drains || s.watch.drains() || s.watch.isDire(), true
+			if s.watch.isDire() {
+				t.dire = direFor
+			}
 		}
 	}
 	if t.symptoms = min(t.symptoms+1/symptomEvery, mostSymptoms); some {
 		t.symptoms -= min(t.symptoms, 1) / 2
 	}
-	if t.yield(steep || trouble > 0); t.yields {
+	if t.yield(steep, trouble > 0); t.yields {
 		trouble = 0
 	}
 	cleared := t.breaker.advance(trouble, drains)
@@ -101,7 +104,7 @@ func (t *Trial) convict(s *signal, suspect suspicion) {
 	case loss:
 		what = fmt.Sprintf("%s rose by %.1f%%", s.name, 100*lossUnit*suspect.size)
 	}
-	evidence := fmt.Sprintf("In %d turns chosen by a coin, %s with this work than without, at odds of %.0f to 1 against chance.", s.bet.tosses, what, s.bet.gain)
+	evidence := fmt.Sprintf("In %d turns chosen by a coin, %s with this work than without, at odds of %.0f to 1 against chance.", s.bet.tosses, what, min(s.bet.gain, 1e6))
 	// Under a hold the harm was found at a share of the levels, and was larger there than that share of the whole.
 	hold, size := t.hold.share(), suspect.size*t.hold.share()
 	if t.hold.near {

@@ -39,10 +39,12 @@ type Trial struct {
 	purse, credit, symptoms float64
 	// broke is set from when credit runs out until there is enough for a test.
 	broke bool
-	// yields is set while the trial keeps out of its rival's way. waited is the slices since it last let that go first.
-	rival  Rival
-	yields bool
-	waited float64
+	// yields is set while the trial keeps out of its rival's way. waited is the slices since it last let that go first, and waits those for which it still will.
+	rival         Rival
+	yields        bool
+	waited, waits float64
+	// dire is the slices for which it yields to nobody, since a rival's return could make requests fail.
+	dire float64
 	// unsettled is the slices for which the scope still counts as testing, after gross trouble.
 	unsettled float64
 	// tired is the share of the work that tests have lately lost.

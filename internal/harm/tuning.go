@@ -122,7 +122,7 @@ type test struct {
 var tests = [...]test{
 	{length: 1, off: 0.5, from: 0.23, tiredFrom: 0.64},
 	{length: 4, off: 0.5, from: 0.44, tiredFrom: 0.47},
-	{length: 23, off: 0.68, from: 0.55, tiredFrom: 0.45},
+	{length: 23, off: 0.5, from: 0.55, tiredFrom: 0.45},
 }
 
 // How hard a trial tests.
@@ -150,6 +150,8 @@ const (
 	leastVisible, visibleNoises = 0.4, 2.0
 	// A dose that shows nothing is followed by farRung times as much, or by nearRung times once one has shown.
 	farRung, nearRung = 2.5, 1.6
+	// After idleFor with no work, a hold begins at idleHold.
+	idleFor, idleHold = 2.0 * second, 1.0 / 16
 	// With a doubt over lossHoldFrom, a loss is tested at a level that would make it lossNoises of the noise. That doubles in lossHoldDoubles at most.
 	lossHoldFrom, lossNoises, lossHoldDoubles = 0.7, 3.0, 2.0 * second
 )
@@ -198,9 +200,11 @@ const (
 	gross, grossSigmas = math.Ln2, 6.5
 	// It stays open for at least leastOpen unless the trouble ends, and for longer while a queue drains. It takes takesHold to be seen to act.
 	leastOpen, takesHold = 10.0, 3.0
+	// A rise of dire trips it at once and keeps it open. The trial then yields to no rival for direFor.
+	dire, direFor = 2.7, 30.0 * second
 	// Its scope is left out of the fleet's trial for unsettledFor after it has closed.
 	unsettledFor = 10.0 * second
-	// After a rise of steepFrom, a rival that is ready may go first for waitsFor, at most once in waitsEvery.
+	// A rival that is ready may go first for waitsFor in gross trouble, or for half of that after a rise of steepFrom, at most once in waitsEvery.
 	steepFrom, waitsFor, waitsEvery = 0.25, 2.0 * second, 10.0 * second
 	// It is open for at most mostOpen, and then for the share openRate of the time.
 	mostOpen, openRate = 12.0 * second, 0.03

@@ -55,13 +55,19 @@ func (w *watch) note(level float64) {
 	w.latest[0] = level
 }
 
-// trouble returns by how much the last two slices were both over the usual, or zero unless that is gross.
+// trouble returns by how much the last two slices were both over the usual, or zero unless that is gross. One dire slice is enough.
 func (w *watch) trouble() float64 {
 	if level := min(w.latest[0], w.latest[1]); w.isGross(level) {
 		return level - w.usual
 	}
+	if w.isDire() {
+		return w.latest[0] - w.usual
+	}
 	return 0
 }
+
+// isDire reports whether the last slice was so slow that requests may be about to fail.
+func (w *watch) isDire() bool { return w.isGross(w.latest[0]) && w.latest[0]-w.usual > dire }
 
 func (w *watch) isGross(level float64) bool {
 	return w.seen > 2*second && level-w.usual > max(gross, grossSigmas*1.25*w.views[0].spread)
