@@ -75,7 +75,7 @@ func (t *Trial) plan(next int64, convicted bool) (changed bool) {
 	if want.Length == last.Length && want.Off == last.Off && want.Apart == last.Apart && slices.Equal(want.Plans, last.Plans) {
 		return false
 	}
-	if urgent := convicted || t.breaker.open || want.Off == t.cfg.Routine; !urgent && last.turn(next) != next {
+	if urgent := convicted || t.breaker.open || t.hold.seeks() || want.Off == t.cfg.Routine; !urgent && last.turn(next) != next {
 		// The next call may come as much later as this one did, and would then be too late for the turn's end.
 		end := last.turn(next) + last.Length
 		if end >= next+t.stride {
