@@ -11,16 +11,16 @@ type hold struct {
 	// forLatency is found by trying, as a queue shows nothing under its capacity. near says that it has shown something.
 	forLatency float64
 	near       bool
-	// tripped says that the breaker has lowered it. tried is what it was when that last opened.
-	tripped bool
-	tried   float64
-	// idle counts the slices since the last with any work.
+	// tripped says that the breaker has lowered it. ran is the dose of the last slice with work, and tried what that was when the breaker last opened.
+	tripped    bool
+	ran, tried float64
+	// idle counts the slices since the last with any work, or with the breaker open.
 	idle float64
 	// forLoss is what the model says.
 	forLoss float64
 }
 
-func released() hold { return hold{forLatency: 1, tried: 1, forLoss: 1} }
+func released() hold { return hold{forLatency: 1, ran: 1, tried: 1, forLoss: 1} }
 
 func (h *hold) share() float64 { return min(h.forLatency, h.forLoss) }
 
@@ -33,8 +33,11 @@ func (t *Trial) seekHold(tossed arm) {
 		return
 	}
 	h, dose := &t.hold, t.work.dose()
-	if h.idle++; dose > 0 || t.work.steady() == 0 {
+	if h.idle++; dose > 0 || t.work.steady() == 0 || t.breaker.open {
 		h.idle = 0
+	}
+	if dose > 0 && tossed == allOn {
+		h.ran = dose
 	}
 	h.forLoss = min(h.forLoss*math.Exp2(1/lossHoldDoubles), 1, t.lossHold())
 	excess, feared := t.excess()
@@ -42,14 +45,14 @@ func (t *Trial) seekHold(tossed arm) {
 	switch {
 	case t.breaker.open && (!t.broke || t.dire > 0):
 		if t.breaker.age == 0 {
-			h.tried = h.forLatency
+			h.tried = min(h.ran/0.9, 1) // Levels are rounded.
 		}
 		// The longer a queue takes to drain, beside the moment that it had to fill, the less room it has.
 		share := max(takesHold/max(t.breaker.age+1, takesHold)/2, firstLevel)
-		if t.dire > 0 {
-			share = idleHold
+		if t.breaker.peak > nearlyFailed {
+			share = firstLevel
 		}
-		h.forLatency, h.near, h.tripped = max(h.tried*share, leastLevel), h.tried < 1, true
+		h.forLatency, h.near, h.tripped = max(h.tried*share, leastLevel), false, true
 	case h.idle > idleFor: // The work may have become far more harmful unseen.
 		h.forLatency = min(h.forLatency, idleHold)
 	case t.breaker.excused > 0 && !feared && h.tried == 1 && h.tripped && t.dire <= 0: // The trouble has outlasted the breaker.

@@ -50,7 +50,7 @@ func (t *Trial) believe() {
 
 // explaining returns the shapes that a rise is put down to. No size is large enough for one that came with very little work.
 func (t *Trial) explaining(s *signal, rise float64, shares byShape) byShape {
-	if s.kind != loss && len(t.work.sets) > 0 && min(rise, 1.5) > sizes[len(sizes)-1]*t.work.sets[0].steady*t.hold.tried {
+	if s.kind != loss && len(t.work.sets) > 0 && rise > gross && t.work.sets[0].steady*t.hold.tried < cliffUnder {
 		return cliffShapes
 	}
 	return shares

@@ -79,7 +79,7 @@ func (p *plan) grow(pace float64, doubted bool) {
 	case p.Strikes > 0:
 		p.Level *= math.Exp2(pastDoublings / p.Climb)
 	default:
-		p.Level += max(pace, 0) / startTakes * min(p.Level/firstLevel, 1)
+		p.Level += max(pace, 0) / startTakes * min(4*p.Level/firstLevel, 1)
 	}
 	if p.Level >= 1 {
 		p.Cut = Cut{Plan: p.Plan, Version: p.Version, Level: 1}

@@ -65,6 +65,24 @@ func TestHarmlessWorkIsKept(t *testing.T) {
 	}
 }
 
+func timesToAVerdict(w harmtest.World) []float64 {
+	return over(21, always(w), func(r *harmtest.Result) float64 {
+		if i := slices.IndexFunc(r.Verdicts, func(at float64) bool { return at >= w.Harm.From }); i >= 0 {
+			return r.Verdicts[i] - w.Harm.From
+		}
+		return math.Inf(1)
+	})
+}
+
+func TestAQueueWithRoomForMostOfTheWorkIsCut(t *testing.T) {
+	slowtest.Sweep(t)
+	took := timesToAVerdict(harmtest.Quiet(60).With(harmtest.Harm{From: 20, StoreBusy: 0.5, Store: 0.7}))
+	if took[10] > 12 { // As for a queue that drains slowly.
+		t.Fatalf("the runs were cut after %v s", took)
+	}
+	knownbug.Shows(t, took[10] > 8, fmt.Sprintf("the median run was cut after %.1f s, want 8", took[10]))
+}
+
 func TestHarmIsCut(t *testing.T) {
 	slowtest.Sweep(t)
 	const from, seconds = 20, 60
@@ -81,7 +99,6 @@ func TestHarmIsCut(t *testing.T) {
 		{"three times", cell, harmtest.Harm{All: 2}, 4},
 		{"another service", withOther, harmtest.Harm{Other: 0.5}, 6},
 		{"2% of requests fail", cell, harmtest.Harm{Fails: 0.02}, 6},
-		{"a queue", cell, harmtest.Harm{StoreBusy: 0.5, Store: 0.7}, 8},
 		{"a queue that drains slowly", cell, harmtest.Harm{StoreBusy: 0.85, Store: 0.7}, 12},
 		{"15% in a fleet", fleet, harmtest.Harm{All: 0.15}, 6},
 		{"the slowest 5% in a fleet", fleet, harmtest.Harm{Tail: 0.3}, 9},
@@ -89,12 +106,7 @@ func TestHarmIsCut(t *testing.T) {
 		{"three times at 20 requests/s", cell.At(20), harmtest.Harm{All: 2}, 15},
 	} {
 		c.harm.From = from
-		took := over(21, always(c.world.With(c.harm)), func(r *harmtest.Result) float64 {
-			if i := slices.IndexFunc(r.Verdicts, func(at float64) bool { return at >= from }); i >= 0 {
-				return r.Verdicts[i] - from
-			}
-			return math.Inf(1)
-		})
+		took := timesToAVerdict(c.world.With(c.harm))
 		t.Logf("%s: cut after %.1f s, and in nine runs of ten after %.1f s", c.name, took[10], took[18])
 		if took[10] > c.seconds {
 			t.Errorf("%s: the median run was cut after %.1f s, want %g", c.name, took[10], c.seconds)

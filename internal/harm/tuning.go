@@ -88,6 +88,8 @@ const (
 	grewBy = 1.5
 	// The blame is that of all plans with the chance allPrior, and of those that use baseline's hosts with nearPrior.
 	allPrior, nearPrior = 0.35, 0.35
+	// Gross trouble with under the share cliffUnder of the work is put down to a cliff.
+	cliffUnder = 0.1
 	// A rise of lastingFrom that came on slowly points to harm that lags.
 	lastingFrom = 0.5
 	// Gross trouble that ends while the breaker is open raises the chance by clearedStake.
@@ -202,6 +204,8 @@ const (
 	leastOpen, takesHold = 10.0, 3.0
 	// A rise of dire trips it at once and keeps it open. The trial then yields to no rival for direFor.
 	dire, direFor = 2.7, 30.0 * second
+	// After a rise of nearlyFailed, the hold is as low as after the slowest drain.
+	nearlyFailed = dire + 1
 	// Its scope is left out of the fleet's trial for unsettledFor after it has closed.
 	unsettledFor = 10.0 * second
 	// A rival that is ready may go first for waitsFor in gross trouble, or for half of that after a rise of steepFrom, at most once in waitsEvery.
