@@ -240,3 +240,9 @@ func BenchmarkASliceOfSixteenPlansAndEndpoints(b *testing.B) {
 		trial.Observe(r, r.Slice+3)
 	}
 }
+
+func TestAHarmlessPlanKeepsItsWorkBesideOneThatHarmsFromTheStart(t *testing.T) {
+	slowtest.Sweep(t)
+	kept := over(5, always(harmtest.Quiet(40).With(harmtest.Harm{All: 1, Plans: []string{"deep"}})), func(r *harmtest.Result) float64 { return mean(r.Work[0][20:]) })
+	knownbug.Shows(t, mean(kept) < 0.7, fmt.Sprintf("it kept %.2f of its work", kept))
+}

@@ -15,7 +15,7 @@ const (
 	// Where a trial judges lesser slowdowns, only one of gross is trouble.
 	gross = math.Ln2
 	// It judges them all for shakyFor after hosts have lost over shakyFrom of their time.
-	shakyFrom, shakyFor = 0.04, 10 * time.Second
+	shakyFrom, shakyFor = 0.01, 10 * time.Second
 	// Queues grow faster than the requests in them, by about swellPower. That excuses a slowdown of up to mostSwell, short of a burst of burstRatio.
 	swellPower, mostSwell, burstRatio = 2, 0.5, 2.5
 	// Too many fail if they are failuresRatio times the usual share, plus failuresBy. A sample with none may have just missed

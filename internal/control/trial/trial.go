@@ -23,6 +23,8 @@ const (
 	longestPause = 25
 	// When leastRise more of the requests are in cells that test, the fleet waits for giveWayFor slices, at most once in giveWayEvery.
 	leastRise, giveWayFor, giveWayEvery = 0.03, 10, 30
+	// The fleet counts the cells that test once they have mostTesting of the requests. One cell of two is not most.
+	mostTesting = 0.6
 	// A plan that is cheap at the gates may be dear to something that has none.
 	leastCostMs = 1
 )
@@ -107,7 +109,7 @@ func (r *Runner) read(slice int64) harm.Reading {
 		r.testing += 0.3 * rise
 		r.giveWay(slice, rise)
 	}
-	if r.testing > 0.5 {
+	if r.testing > mostTesting {
 		s = all
 	}
 	reading := harm.Reading{Slice: slice, Losses: r.lossesOf(slice), Alone: all.Requests > 0 && all.Cell == 0}
@@ -139,7 +141,7 @@ func (r *Runner) giveWay(slice int64, rise float64) {
 	if since := slice - r.gaveWay; rise > leastRise && (since > giveWayEvery || since < 0) {
 		r.gaveWay = slice
 	}
-	if r.trial.SetRival(harm.NoRival); slice-r.gaveWay < giveWayFor && r.testing < 0.5 {
+	if r.trial.SetRival(harm.NoRival); slice-r.gaveWay < giveWayFor && r.testing <= mostTesting {
 		r.trial.SetRival(harm.RivalTesting)
 	}
 }
