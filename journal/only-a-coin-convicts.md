@@ -27,15 +27,30 @@ One leak is known: within a long turn, the dose that another trial allows can de
 
 ## The race
 
-One pair for each seed, from 101 on. Nothing was tuned on those. "Old" is 0445f555, and "none" has the trial's schedule removed.
+One pair for each seed, from 101 on. No constant was fitted to those, but they were looked at for several builds, and decided one choice in the section on a swamped store. "Old" is 0445f555, and "none" has the trial's schedule removed.
 
 ```sh
 go run -C bench ./guards --seeds 101,102,103 practice/busy-vms    # --attempts prints each second's attempts and late requests
 ```
 
-@RACE@
+| Scenario, seeds | Old | Trial | None | Target |
+|---|---|---|---|---|
+| `hidden-store --hosts 75`, 12: windows | 10.4, at most 17 | **7.6**, at most 9 | | No worse: met. On seeds 1 to 18 they were 8.5 and 8.8. |
+| `work-draws-steal`, 16: windows * | 5.8, at most 9 | **0.8**, at most 5 | | 5: met |
+| `work-draws-steal-slowly`, 16: windows | 36.8, at most 52 | **17.2**, at most 42 | | No worse: met. 15: missed. |
+| `crowded-relays`, 4: windows * | 5, 2, 5, 0 | 6, 0, 5, 0 | | No worse: met |
+| `bottleneck-shift`, 4 * | 0.457 | 0.449, with one at 0.39 | | No window broke |
+| `busy-vms`, 16 | 0.32, from 0.05 | **0.50**, with two at 0.10 and 0.21 | 0.57, from 0.27 | 0.48: met on 13 |
+| `stolen-fleet --round-trip 3ms`, 3 * | 0.26, 0.30, 0.19 | **0.43, 0.40, 0.36**, and 0, 1 and 2 windows where the old broke none | | 0.35: met |
+| `steady`, 16 * | 0.628 | 0.617 | 0.627 | Cost 0.015: met |
+| `ordinary-day`, 2 ** | | 0.585 | 0.619 | Cost 0.015: **missed** |
+| `full-size-day --hosts 300`, 2 ** | | 0.62, 0.61 | 0.65 | 0.65: **missed** |
+| `bench/scenarios/swamped-store.yaml`, 11, of which 5 were tuned on | 4,555 requests failed; 20 windows | 401 failed; **26 windows** | | |
+| The same with 8% stolen, 6 * | None failed; 22 windows | **414 failed; 28 windows** | | |
 
-The rows marked * are from before the last section's fixes for a swamped store, which act only after gross trouble or in long turns. Nothing was raced with the measured costs, or at 3,000 hosts.
+Requests that failed only in the treated half came to 514 and 521 in `stolen-fleet`, and to 22 with the trial and 17 with none in `full-size-day`. None failed in the other named scenarios.
+
+Rows marked * are from builds a few small changes before the last, and ** from before the fixes for a swamped store. Earlier runs of the old guards had 0.616 and 0.57 in those two. Nothing was raced with the measured costs, or at 3,000 hosts.
 
 ### In the package's own model
 
@@ -129,13 +144,14 @@ With 16 plans and 16 endpoints it was 5.6 ms, and is 0.4 (`go test -bench Slice 
 
 ### A swamped store
 
-The tester made a plan 60 times as dear to a hidden store, while hosts lost 2% of their time. Probes were then blind, and up to 10,771 requests failed. Each cause had to go.
+The tester made a plan 60 times as dear to a hidden store, while hosts lost 2% of their time. Probes are then blind, and up to 10,771 requests failed. Each cause had to go.
 
 - No size could explain gross harm at an eighth of the work, so there was no verdict. A shape now has its whole effect at any dose, and levels go down to 1/512, which rests at nothing.
 - Each opening of the breaker put the hold back to an eighth or more. It now goes by the dose that tripped it.
 - Harm that began during a long turn off met all of the work at once. Such turns now open from low, and so does work that has been off for 2 s.
 - A probe's return, and the end of a wait for one, jumped to all of the work. A hold now rises only by rungs, and after 15 times the latency the trial yields to nobody.
-- Probes are blind from 4% of stolen time, and not from 1%. That costs `busy-vms` about 0.015.
+
+Letting probes see up to 4% of stolen time, in place of 1%, was not kept. It broke 15 windows in place of 26, but failed no fewer requests, and took `busy-vms` from 0.50 to 0.475.
 
 ### Earlier failures
 
@@ -151,6 +167,7 @@ The tester made a plan 60 times as dear to a hidden store, while hosts lost 2% o
 
 1. **Plans are not told apart at a start.** Its pace goes by all of the work, so a harmless plan is held at 2% beside a harmful one, and no cut is listed. The regression needs a term for each plan, and arms that stop one.
    After a verdict on 50% harm, an innocent plan has about half of its work for a minute. Delaying the verdict by six tosses raised that from 0.21 to 0.40 and from 0.38 to 0.62, and was not kept.
+   A new plan that is 25 times as dear to a hidden store breaks 14 to 19 windows, where the old guards broke 8.
 2. **Cells share no evidence.** At full size one slice off tells far more than a verdict needs, so there the fleet could thin the work by a quarter in place of stopping it. The leader could also multiply cells' bets on lagging harm.
 3. Cuts are shares, and ignore value. The leader should turn its level into a toll.
 4. The package has more constants than before, not fewer. Probes and the trial both answer gross trouble, and `yield.go` exists only because of that.
