@@ -65,6 +65,31 @@ These runs vary the time to rise, the share of slices off, and the time for whic
 The pair that failed hovered for 25 s where the median was 6% up. That broke p99, and was too little to convict. So a start that has had to shrink now aims at a quarter of that, and may fall under its first level.
 That pair's p99 was 1.15 times the control's before, 1.12 at a half, and 1.102 at a third. The rule changed nothing on eight other seeds each of `busy-vms` (0.50 to 0.61) and `steady` (0.60 to 0.63).
 
+## Harm that comes a second late
+
+A tester, which is a model, found that harm of 50% was never cut if it came exactly 1 s after its work, in the model and on real processes. The old probes had cut it in 11 to 36 s. No shape of the trial's model fits it, so tosses only talk the doubt away.
+So on calm machines a probe now follows a slowdown that has outlasted the trial.
+
+| A probe follows | Result |
+|---|---|
+| Any slowdown, after 15 s | Cut in 25 to 30 s. But it also probed a zone whose load had risen, and `TestAZoneThatReturnsKeepsItsLowerP99` fell to a harvest of 0.26, of the 0.3 that it needs. |
+| The same, later where the load has risen | Three ways of telling that each failed one test or the other. |
+| A slowdown of a quarter, after 10 s | Both pass, but for one seed: the trial tested while the plan returned, and hid the relapse. |
+| **The same, and the leader's trial waits for its probes** | Cut in 22 to 25 s on three seeds, and on that one. |
+
+If such harm is there from a plan's start, it was cut after 33 s, after 167 s, and not in 200 s. Harm that builds over 2 s from a start took 73 to 94 s, where the old guards took 14 s, 28 s, or never.
+
+## On real processes
+
+These are single runs on a quiet 32-core machine, at cca9e483.
+
+| Run | 0445f555 | With the trial |
+|---|---|---|
+| `ebb lab run practice/busy-vms --duration 56 --pairs 1`, with one control for both | Latency broken; harvest 0.36 with that ignored. The machine itself lost time in this run, so the break may not be Ebb's. | Latency held; harvest **0.27**, against a target of 0.48 and 0.5 to 0.6 simulated |
+| `ebb demo` | | Every promise held, and 32% of replies were enhanced |
+
+The cause of the 0.27 is not known. No cut was listed. In a smaller run with the trial's state printed, the start was whole in 8 s, and then a test of stolen time kept two thirds of the next 10 s off.
+
 ## What the slices cost
 
 `go test -run - -bench MergeSlices ./internal/control/meter` gives one second of one client, with three plans. The times are from a crowded machine.

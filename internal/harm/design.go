@@ -20,7 +20,7 @@ func (t *Trial) pay(p *Phase) {
 // design is the phase that suits the present doubt.
 func (t *Trial) design(now *Phase) Phase {
 	p := Phase{Length: 1, Off: t.cfg.Routine}
-	if t.cfg.Breaker && !t.broke && t.work.starting() && t.readsTrends() {
+	if t.cfg.Breaker && !t.broke && !t.yields && t.work.starting() && t.readsTrends() {
 		p.Off = startOff
 	}
 	doubt := t.worst.most()
@@ -34,7 +34,7 @@ func (t *Trial) design(now *Phase) Phase {
 		} else {
 			from += (test.tiredFrom - from) * min(t.tired/mostTired, 1)
 		}
-		if t.broke || t.yields || settles < from || settles < settlesMost*doubt && t.hold.forLatency == 1 {
+		if t.broke || t.yields || settles < from || settles < settlesMost*doubt && !t.hold.seeks() {
 			continue
 		}
 		p.Length, p.Off = int64(test.length), test.off
@@ -53,8 +53,16 @@ func (t *Trial) design(now *Phase) Phase {
 	if t.breaker.open {
 		p = Phase{Length: 1, Off: 1}
 	}
+	held := t.hold.share()
+	if p.Length > rampSlices && !t.hold.seeks() { // It opens from low by itself.
+		held = t.hold.forLoss
+	}
 	for _, each := range t.work.plans {
-		p.Plans = append(p.Plans, Level{each.Plan, math.Exp2(math.Round(stepsInOctave*math.Log2(each.Level*t.hold.share())) / stepsInOctave)})
+		share := math.Exp2(math.Round(stepsInOctave*math.Log2(each.Level*held)) / stepsInOctave)
+		if each.Rest > 0 && each.Level <= leastLevel { // Even one request may be too much.
+			share = 0
+		}
+		p.Plans = append(p.Plans, Level{each.Plan, share})
 	}
 	return p
 }
@@ -67,7 +75,7 @@ func (t *Trial) plan(next int64, convicted bool) (changed bool) {
 	if want.Length == last.Length && want.Off == last.Off && want.Apart == last.Apart && slices.Equal(want.Plans, last.Plans) {
 		return false
 	}
-	if urgent := convicted || t.breaker.open || want.Off == t.cfg.Routine; !urgent && last.turn(next) != next {
+	if urgent := convicted || t.breaker.open || t.hold.seeks() || want.Off == t.cfg.Routine; !urgent && last.turn(next) != next {
 		// The next call may come as much later as this one did, and would then be too late for the turn's end.
 		end := last.turn(next) + last.Length
 		if end >= next+t.stride {

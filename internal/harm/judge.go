@@ -17,7 +17,7 @@ func (t *Trial) believe() {
 			if slow && rise > lastingFrom {
 				shares = lastingShapes
 			}
-			s.stake(&t.work, trust*p.symptom, rise, shares)
+			s.stake(&t.work, trust*p.symptom, rise, t.explaining(s, rise, shares))
 			some, steep = true, steep || rise > steepFrom && s.kind != loss
 		}
 		if s.kind != loss && s.watch.passed() && t.hold.forLatency == 1 { // Under a hold it would pass anyway.
@@ -27,22 +27,33 @@ func (t *Trial) believe() {
 			s.stake(&t.work, p.growth, 0, p.shapes)
 		}
 		if over := s.watch.trouble(); over > 0 && s.kind != loss && s.say == 1 && s.unheard < second && t.cfg.Breaker {
-			trouble, drains, s.troubled = max(trouble, over), drains || s.watch.drains(), true
+			trouble, drains, s.troubled = max(trouble, over), drains || s.watch.drains() || s.watch.isDire(), true
+			if s.watch.isDire() {
+				t.dire = direFor
+			}
 		}
 	}
 	if t.symptoms = min(t.symptoms+1/symptomEvery, mostSymptoms); some {
 		t.symptoms -= min(t.symptoms, 1) / 2
 	}
-	if t.yield(steep || trouble > 0); t.yields {
+	if t.yield(steep, trouble > 0); t.yields {
 		trouble = 0
 	}
 	cleared := t.breaker.advance(trouble, drains)
 	for _, s := range t.signals {
 		if s.troubled && cleared > 0 {
-			s.stake(&t.work, trust*clearedStake, cleared, clearedShapes)
+			s.stake(&t.work, trust*clearedStake, cleared, t.explaining(s, cleared, clearedShapes))
 		}
 		s.troubled = s.troubled && t.breaker.open
 	}
+}
+
+// explaining returns the shapes that a rise is put down to. No size is large enough for one that came with very little work.
+func (t *Trial) explaining(s *signal, rise float64, shares byShape) byShape {
+	if s.kind != loss && len(t.work.sets) > 0 && rise > gross && t.work.sets[0].steady*t.hold.tried < cliffUnder {
+		return cliffShapes
+	}
+	return shares
 }
 
 // judge convicts, or lets levels grow. It reports whether it convicted.
@@ -75,6 +86,9 @@ func (t *Trial) judge(alone bool) bool {
 		if doubt > retreatFrom || t.breaker.open {
 			p.retreat()
 		}
+		if t.yields && t.cfg.Breaker { // The rival must find the work as it left it.
+			continue
+		}
 		p.grow(pace, doubt > growUnder || p.Strikes > 0 && blame[i] > regrowUnder)
 	}
 	return false
@@ -90,11 +104,14 @@ func (t *Trial) convict(s *signal, suspect suspicion) {
 	case loss:
 		what = fmt.Sprintf("%s rose by %.1f%%", s.name, 100*lossUnit*suspect.size)
 	}
-	evidence := fmt.Sprintf("In %d turns chosen by a coin, %s with this work than without, at odds of %.0f to 1 against chance.", s.bet.tosses, what, s.bet.gain)
+	evidence := fmt.Sprintf("In %d turns chosen by a coin, %s with this work than without, at odds of %.0f to 1 against chance.", s.bet.tosses, what, min(s.bet.gain, 1e6))
 	// Under a hold the harm was found at a share of the levels, and was larger there than that share of the whole.
 	hold, size := t.hold.share(), suspect.size*t.hold.share()
 	if t.hold.near {
 		size = max(size, leastVisible)
+	}
+	if t.hold.tried < 1 { // The breaker has tripped under the hold.
+		size = max(size, gross)
 	}
 	share := max(hold*min(harmless/size, mildestCut), deepestCut*hold)
 	if t.hold.near { // It ran in about half of the slices.

@@ -47,6 +47,8 @@ type shape struct {
 	late bool
 	// Work under the share knee of the present level does nothing.
 	knee float64
+	// cliff says that any work at all has the whole effect. No size could otherwise explain gross harm at a low level.
+	cliff bool
 }
 
 var shapes = [...]shape{
@@ -56,6 +58,7 @@ var shapes = [...]shape{
 	{lag: 0.4 * second, drain: 10, trust: 0.8},
 	{lag: 3 * second, drain: 10, trust: 0.3},
 	{late: true, trust: 1},
+	{lag: 0.4, drain: 0.2, trust: 1, cliff: true},
 }
 
 type byShape = [len(shapes)]float64
@@ -75,6 +78,9 @@ var priors = [...]struct {
 	loss: {0.71, 0.15, 0.05, byShape{0.09, 0, 0, 0.61, 0.3}, byShape{0.2, 0, 0, 0.75, 0.05}, 3.5, 0.32, 0.55},
 }
 
+// cliffShapes is for a rise that no size could explain otherwise.
+var cliffShapes = byShape{len(shapes) - 1: 1}
+
 // These are the shapes of a lasting rise, and of trouble that the breaker has cleared.
 var lastingShapes, clearedShapes = byShape{0.2, 0.05, 0.05, 0.3, 0.4}, byShape{0.3, 0.3, 0.3, 0.1, 0}
 
@@ -82,6 +88,8 @@ const (
 	grewBy = 1.5
 	// The blame is that of all plans with the chance allPrior, and of those that use baseline's hosts with nearPrior.
 	allPrior, nearPrior = 0.35, 0.35
+	// Gross trouble with under the share cliffUnder of the work is put down to a cliff.
+	cliffUnder = 0.1
 	// A rise of lastingFrom that came on slowly points to harm that lags.
 	lastingFrom = 0.5
 	// Gross trouble that ends while the breaker is open raises the chance by clearedStake.
@@ -116,7 +124,7 @@ type test struct {
 var tests = [...]test{
 	{length: 1, off: 0.5, from: 0.23, tiredFrom: 0.64},
 	{length: 4, off: 0.5, from: 0.44, tiredFrom: 0.47},
-	{length: 23, off: 0.68, from: 0.55, tiredFrom: 0.45},
+	{length: 23, off: 0.5, from: 0.55, tiredFrom: 0.45},
 }
 
 // How hard a trial tests.
@@ -144,6 +152,8 @@ const (
 	leastVisible, visibleNoises = 0.4, 2.0
 	// A dose that shows nothing is followed by farRung times as much, or by nearRung times once one has shown.
 	farRung, nearRung = 2.5, 1.6
+	// After idleFor with no work, a hold begins at idleHold.
+	idleFor, idleHold = 2.0 * second, 1.0 / 16
 	// With a doubt over lossHoldFrom, a loss is tested at a level that would make it lossNoises of the noise. That doubles in lossHoldDoubles at most.
 	lossHoldFrom, lossNoises, lossHoldDoubles = 0.7, 3.0, 2.0 * second
 )
@@ -159,7 +169,7 @@ const (
 )
 
 // How levels rise.
-const firstLevel, leastLevel = 1.0 / 8, 1.0 / 64
+const firstLevel, leastLevel = 1.0 / 8, 1.0 / 512
 
 const (
 	// A new plan's level rises from nothing to all in startTakes, while the doubt is under growUnder. It is new for settleTakes more.
@@ -192,9 +202,13 @@ const (
 	gross, grossSigmas = math.Ln2, 6.5
 	// It stays open for at least leastOpen unless the trouble ends, and for longer while a queue drains. It takes takesHold to be seen to act.
 	leastOpen, takesHold = 10.0, 3.0
+	// A rise of dire trips it at once and keeps it open. The trial then yields to no rival for direFor.
+	dire, direFor = 2.7, 30.0 * second
+	// After a rise of nearlyFailed, the hold is as low as after the slowest drain.
+	nearlyFailed = dire + 1
 	// Its scope is left out of the fleet's trial for unsettledFor after it has closed.
 	unsettledFor = 10.0 * second
-	// After a rise of steepFrom, a rival that is ready may go first for waitsFor, at most once in waitsEvery.
+	// A rival that is ready may go first for waitsFor in gross trouble, or for half of that after a rise of steepFrom, at most once in waitsEvery.
 	steepFrom, waitsFor, waitsEvery = 0.25, 2.0 * second, 10.0 * second
 	// It is open for at most mostOpen, and then for the share openRate of the time.
 	mostOpen, openRate = 12.0 * second, 0.03

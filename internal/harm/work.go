@@ -2,6 +2,7 @@ package harm
 
 import (
 	"cmp"
+	"math"
 	"slices"
 )
 
@@ -15,6 +16,8 @@ type work struct {
 	staked float64
 	// done is the present slice's, in the unit of Use.Wanted.
 	done float64
+	// held is the share of the levels that the present slice's turn has yet to open.
+	held float64
 }
 
 // A set is plans that may share the blame: all, those that are not apart, one alone, or all but one. The first is all.
@@ -99,7 +102,7 @@ func (w *work) formSets() {
 	w.exposures = make([]float64, len(w.sets)*len(shapes))
 	w.measure()
 	for i := range w.exposures {
-		w.exposures[i] = w.sets[i/len(shapes)].steady
+		w.exposures[i] = w.settled(i)
 	}
 }
 
@@ -126,12 +129,12 @@ func (w *work) steady() (sum float64) {
 func (w *work) do(phase *Phase, tossed arm) {
 	w.exposures, w.done = w.expose(w.exposures, phase, tossed), 0
 	for _, p := range w.plans {
-		w.done += p.does(phase, tossed)
+		w.done += w.does(p, phase, tossed)
 	}
 }
 
-func (p *plan) does(phase *Phase, a arm) float64 {
-	return p.wanted * min(phase.dose(a, p.Plan), p.allowed)
+func (w *work) does(p *plan, phase *Phase, a arm) float64 {
+	return p.wanted * min((1-w.held)*phase.dose(a, p.Plan), p.allowed)
 }
 
 func (w *work) measure() {
@@ -140,11 +143,20 @@ func (w *work) measure() {
 	}
 }
 
+// settled is what an exposure would come to with no test.
+func (w *work) settled(i int) float64 {
+	steady := w.sets[i/len(shapes)].steady
+	if shapes[i%len(shapes)].cliff && steady > 0 {
+		return 1
+	}
+	return steady
+}
+
 // expose returns the exposures that follow before, after the present slice under some arm.
 func (w *work) expose(before []float64, phase *Phase, a arm) []float64 {
 	doses, after := make([]float64, len(w.plans)), make([]float64, len(before))
 	for i, p := range w.plans {
-		doses[i] = p.does(phase, a)
+		doses[i] = w.does(p, phase, a)
 	}
 	for s := range w.sets {
 		dose := w.share(&w.sets[s], func(i int, _ *plan) float64 { return doses[i] })
@@ -152,7 +164,10 @@ func (w *work) expose(before []float64, phase *Phase, a arm) []float64 {
 			i := s*len(shapes) + k
 			over := max(dose-shape.knee*w.sets[s].steady, 0) / (1 - shape.knee)
 			after[i] = before[i] + max((over-before[i])/(1+shape.lag), -shape.drain)
-			if shape.late {
+			if shape.cliff && w.sets[s].steady > 0 {
+				ran := w.share(&w.sets[s], func(i int, p *plan) float64 { return p.usual * math.Ceil(min(phase.dose(a, p.Plan), p.allowed)) })
+				after[i] = before[i] + max((ran-before[i])/(1+shape.lag), -shape.drain)
+			} else if shape.late {
 				after[i] = before[i-k]
 			}
 		}

@@ -70,12 +70,8 @@ func TestAPlanThatSlowsASmallEndpointIsCutThereAlone(t *testing.T) {
 	knownbug.Shows(t, share < 0.6, fmt.Sprintf("%.0f%% of all requests attempt it", 100*share))
 }
 
-func TestHarmThatComesASecondAfterItsWorkIsCut(t *testing.T) {
-	slowtest.Sweep(t)
-	t.Parallel()
-	w := growing(t)
-	w.rate = 1000
-	w.run(20 * second)
+// slowsLate makes baseline up to half slower, by the share of requests that attempted the plan so long before.
+func (w *world) slowsLate(delay time.Duration) {
 	const bin = 100 * ms
 	attempts := map[time.Duration]float64{}
 	w.decided = func(d choose.Decision) {
@@ -84,8 +80,32 @@ func TestHarmThatComesASecondAfterItsWorkIsCut(t *testing.T) {
 		}
 	}
 	w.baseline = func(string) time.Duration {
-		return time.Duration(float64(w.usual()) * (1 + 0.5*attempts[(w.now.Sub(0)-second)/bin]/(w.rate*bin.Seconds())))
+		return time.Duration(float64(w.usual()) * (1 + 0.5*attempts[(w.now.Sub(0)-delay)/bin]/(w.rate*bin.Seconds())))
 	}
+}
+
+func TestHarmThatComesASecondAfterItsWorkIsCut(t *testing.T) {
+	slowtest.Sweep(t)
+	t.Parallel()
+	w := growing(t)
+	w.rate = 1000
+	w.run(20 * second)
+	w.slowsLate(second)
 	w.run(45 * second)
 	w.within("the share that attempts", w.run(time.Minute)["attempts"]/w.rate, 0, 0.4)
+}
+
+// This test is expected to fail: journal/what-the-trial-replaced.md.
+func TestLateHarmThatIsThereFromTheStartIsCut(t *testing.T) {
+	slowtest.Sweep(t)
+	t.Parallel()
+	var share float64
+	for delay := second; delay <= 3*second && share <= 0.4; delay += second / 2 {
+		w := growing(t)
+		w.rate = 1000
+		w.slowsLate(delay)
+		w.run(30 * second)
+		share = w.run(30 * second)["attempts"] / w.rate
+	}
+	knownbug.Shows(t, share > 0.4, fmt.Sprintf("%.0f%% of the requests still attempt the plan", 100*share))
 }
