@@ -15,7 +15,7 @@ const (
 	// Where a trial judges lesser slowdowns, only one of gross is trouble.
 	gross = math.Ln2
 	// One of lastingFrom is trouble too, once it has outlasted the trial for trialFirst.
-	lastingFrom, trialFirst = 0.22, 10 * time.Second
+	lastingFrom, trialFirst = 0.22, 15 * time.Second
 	// It judges them all for shakyFor after hosts have lost over shakyFrom of their time.
 	shakyFrom, shakyFor = 0.01, 10 * time.Second
 	// Queues grow faster than the requests in them, by about swellPower. That excuses a slowdown of up to mostSwell, short of a burst of burstRatio.

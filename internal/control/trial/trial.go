@@ -142,11 +142,7 @@ func (r *Runner) giveWay(slice int64, rise float64) {
 	if since := slice - r.gaveWay; rise > leastRise && (since > giveWayEvery || since < 0) {
 		r.gaveWay = slice
 	}
-<<<<<<< HEAD
-	if r.trial.SetRival(r.rival); slice-r.gaveWay < giveWayFor && r.testing < 0.5 {
-=======
-	if r.trial.SetRival(harm.NoRival); slice-r.gaveWay < giveWayFor && r.testing <= mostTesting {
->>>>>>> main
+	if r.trial.SetRival(r.rival); slice-r.gaveWay < giveWayFor && r.testing <= mostTesting {
 		r.trial.SetRival(harm.RivalTesting)
 	}
 }
