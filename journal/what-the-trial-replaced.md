@@ -75,9 +75,11 @@ So on calm machines a probe now follows a slowdown that has outlasted the trial.
 | Any slowdown, after 15 s | Cut in 25 to 30 s. But it also probed a zone whose load had risen, and `TestAZoneThatReturnsKeepsItsLowerP99` fell to a harvest of 0.26, of the 0.3 that it needs. |
 | The same, later where the load has risen | Three ways of telling that each failed one test or the other. |
 | A slowdown of a quarter, after 10 s | Both pass, but for one seed: the trial tested while the plan returned, and hid the relapse. |
-| **The same, and the leader's trial waits for its probes** | Cut in 22 to 25 s on three seeds, and on that one. |
+| The same, and the leader's trial waits while probes cut | Cut in 22 to 25 s. But a fleet that slows by itself lost 2.2% of its work, where its test allows 2%. |
+| The same, after 15 s | 27 to 56 s. The trial still hid some relapses, once the plan was whole and only being watched. |
+| **The same, and the trial waits for that watch too** | Cut in 27 to 30 s on three seeds |
 
-If such harm is there from a plan's start, it was cut after 33 s, after 167 s, and not in 200 s. Harm that builds over 2 s from a start took 73 to 94 s, where the old guards took 14 s, 28 s, or never.
+If such harm is there from a plan's start, it was cut after 38 s, after 39 s, and not in 200 s. With the wait of 10 s, harm that builds over 2 s from a start took 73 to 94 s, where the old guards took 14 s, 28 s, or never.
 
 ## On real processes
 

@@ -28,10 +28,10 @@ func (b *Brain) govern(elapsed time.Duration, r *pb.ClientReport) {
 	covered := time.Duration(ratio(r.GetClientSeconds(), b.traffic.clients) * float64(time.Second))
 	s := governor.Step{Elapsed: elapsed, Covered: covered, Endpoints: r.GetEndpoints(), Tried: trial.Covers(r), Stolen: b.stolen()}
 	b.urgent = b.scope.Advance(s) || b.urgent
-	if b.trial.SetRival(harm.NoRival); slices.ContainsFunc(b.scope.Cuts(), governor.IsTest) {
+	b.out.Step = new(b.scope.Shared(s))
+	if b.trial.SetRival(harm.NoRival); b.out.Step.Probing || b.out.Step.Raising { // Its tests would hide a relapse from the probes.
 		b.trial.SetRival(harm.RivalTesting)
 	}
-	b.out.Step = new(b.scope.Shared(s))
 	b.cellCuts = keepLast(append(b.cellCuts, r.GetCuts()), int(reportCovers/step))
 }
 
