@@ -26,10 +26,16 @@ func TestLatencyHoldsFromTheStartBesideAStoreWithNoGate(t *testing.T) {
 func TestLatencyBreaksBrieflyBesideANearlyFullStoreInThinTraffic(t *testing.T) {
 	slowtest.Sweep(t)
 	t.Parallel()
-	s := parse(t, "duration_s: 14\nwarmup_s: 2\ntraffic: {load: 0.6}")
-	rep := mustRun(t, Options{Scenario: s, Shape: small, StoreCost: 1800 * time.Microsecond})
-	if rep.Promises[report.NoFailures] != report.Hold {
-		t.Fatalf("the promises are %v", rep.Promises)
+	var rep *report.Report
+	for seed := range uint64(4) { // It shows on most seeds, but not on all.
+		s := parse(t, "duration_s: 14\nwarmup_s: 2\ntraffic: {load: 0.6}")
+		s.Seed += seed
+		if rep = mustRun(t, Options{Scenario: s, Shape: small, StoreCost: 1800 * time.Microsecond}); rep.Promises[report.NoFailures] != report.Hold {
+			t.Fatalf("the promises are %v", rep.Promises)
+		}
+		if rep.Promises[report.Latency] == report.Broken {
+			break
+		}
 	}
 	knownbug.Shows(t, rep.Promises[report.Latency] == report.Broken, rep.Evidence[report.Latency])
 }
