@@ -20,7 +20,7 @@ import (
 const sliceSteps = 50
 
 // A step of arithmetic has stepRounds, and touches any shared word so many times.
-const stepRounds, touches = 500, 4
+const stepRounds, touches = 500, 10
 
 var sink atomic.Pointer[[]*uint64]
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"os/exec"
 	"strconv"
 	"strings"
 	"syscall"
@@ -16,12 +17,14 @@ import (
 	"github.com/lanternfeed/ebb/transport"
 )
 
+const version1 = "/sys/fs/cgroup/cpu"
+
 // newPod makes a cgroup with two others in it, in whichever version has the CPU controller.
 func newPod(t *testing.T) (baseline, twin string) {
 	if os.Geteuid() != 0 {
 		t.Skip("it needs root")
 	}
-	root, version2 := "/sys/fs/cgroup/cpu", false
+	root, version2 := version1, false
 	if given, _ := os.ReadFile("/sys/fs/cgroup/cgroup.subtree_control"); strings.Contains(" "+strings.TrimSpace(string(given))+" ", " cpu ") {
 		root, version2 = "/sys/fs/cgroup", true
 	}
@@ -76,4 +79,33 @@ func TestATwinsSidecarIsInTheNormalClassOnlyWhileItsCgroupIsIdle(t *testing.T) {
 	setIn(twin, "cpu.idle", "1")
 	awaitMore(t, "enhanced replies once it is idle again", &front.enhanced, 20)
 	p.sidecar.end(syscall.SIGKILL)
+}
+
+// A container sees only its own cgroup, as the root. This is the place that the pod example gives a twin.
+func TestATwinInAContainerWorksOnlyWithTheLeastWeight(t *testing.T) {
+	slowtest.Alone(t)
+	baseline, twin := newPod(t)
+	unshare := exec.Command("unshare", "--cgroup", "--mount", "true")
+	if unshare.Run() != nil {
+		t.Skip("it needs namespaces")
+	}
+	mount, weight, least := "-t cgroup2 none /sys/fs/cgroup", "cpu.weight", "1"
+	if strings.HasPrefix(twin, version1) {
+		mount, weight, least = "--bind "+twin+" "+version1, "cpu.shares", "2"
+	}
+	p := startBaseline(t)
+	setIn(baseline, "cgroup.procs", strconv.Itoa(p.baseline.cmd.Process.Pid))
+	p.cgroup, p.inside = twin, []string{unshare.Path, "--cgroup", "--mount", "sh", "-c", `umount /sys/fs/cgroup 2>&-; mount ` + mount + ` && exec "$@"`, "sh"}
+	p.startTwin("")
+	eventually(t, "the advice", func() bool {
+		return strings.Contains(p.sidecar.stderr.String()+p.sidecar.stdout.String(), "requests no CPU")
+	})
+	if p.copyPID() != 0 {
+		t.Error("the copy was started")
+	}
+	setIn(twin, weight, least)
+	awaitMore(t, "enhanced replies", &startService(t, transport.Config{}, callOverHTTP, p.pilot.Relay).enhanced, 10)
+	if n := normalThreads(p.sidecar.cmd.Process.Pid); n > 0 {
+		t.Errorf("the normal class has %d threads of the sidecar's", n)
+	}
 }

@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -83,6 +84,8 @@ type pair struct {
 	user    *syscall.Credential
 	// cgroup, if set, is the folder of the one for the next process.
 	cgroup string
+	// inside, if set, is a command that runs that process.
+	inside []string
 }
 
 // startBaseline is for tests that wait for the idle class, which gets next to nothing on a machine that other tests fill.
@@ -104,7 +107,8 @@ func startBaselineAs(t *testing.T, user *syscall.Credential) *pair {
 }
 
 func (p *pair) spawn(env string, args ...string) *process {
-	cmd := exec.Command(p.program, args...)
+	args = slices.Concat(p.inside, []string{p.program}, args)
+	cmd := exec.Command(args[0], args[1:]...)
 	if p.cgroup != "" { // It waits to be moved, since its user may not move it.
 		cmd = exec.Command("sh", append([]string{"-c", `until grep -qx $$ "$0/cgroup.procs"; do sleep 0.05; done; exec "$@"`, p.cgroup}, cmd.Args...)...)
 	}
