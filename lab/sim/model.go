@@ -36,7 +36,9 @@ const (
 	hostTimerLate   = 100 * time.Microsecond
 	clientTimerLate = 300 * time.Microsecond
 	// A twin looks at both copies this often while its own has a call, for a second after that, and otherwise.
-	twinBusyLook, twinReadyLook, twinIdleLook = 4 * time.Millisecond, 8 * time.Millisecond, 25 * time.Millisecond
+	twinBusyLook, twinReadyLook, twinIdleLook = 4 * time.Millisecond, 8 * time.Millisecond, 100 * time.Millisecond
+	// twinCallCost is what its sidecar spends on a call, apart from those looks.
+	twinCallCost = 450 * time.Microsecond
 	// twinLooks is the share of the copy's time that those looks take.
 	twinLooks = 0.02
 	// twinFull is the share of its cores at which a twin takes baseline to leave nothing.

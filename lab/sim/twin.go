@@ -60,12 +60,15 @@ func (t *twin) sight() sched.Sight {
 	return s
 }
 
+// twinOverhead is what the sidecar spends on a call.
+func twinOverhead(bulk int) time.Duration { return twinCallCost + perByte(bulk, proxyByteCost) }
+
 // add gives the copy a call, which nothing can take back.
 func (t *twin) add(j *job) {
-	j.left, j.start = (j.left+float64(proxyOverhead(j.bulk)))/(1-twinLooks), 0
+	j.left, j.start = (j.left+float64(twinOverhead(j.bulk)))/(1-twinLooks), 0
 	j.finished = func() {
 		t.begun, t.workedAt = slices.DeleteFunc(t.begun, func(other *job) bool { return other == j }), t.now
-		j.cpu = time.Duration(float64(j.cpu)*(1-twinLooks)) - proxyOverhead(j.bulk)
+		j.cpu = time.Duration(float64(j.cpu)*(1-twinLooks)) - twinOverhead(j.bulk)
 		t.share()
 		t.end(j, false)
 	}

@@ -52,10 +52,13 @@ func (c unwatched) Read(p []byte) (int, error) {
 }
 
 func (c unwatched) Write(p []byte) (sent int, err error) {
-	for n := 0; sent < len(p) && err == nil; sent += n {
-		n, err = once(c.raw.Write, syscall.SYS_WRITE, p[sent:])
+	for sent < len(p) {
+		n, err := once(c.raw.Write, syscall.SYS_WRITE, p[sent:])
+		if sent += n; err != nil {
+			return sent, err
+		}
 	}
-	return sent, err
+	return sent, nil
 }
 
 func (c unwatched) isSilent() bool {
