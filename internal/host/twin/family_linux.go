@@ -45,8 +45,8 @@ type thread struct {
 	id int
 	// These files are open.
 	stat, schedstat int
-	// How long it had ever run and waited for a core, as of readWaits. They are zero if not known.
-	ran, waited time.Duration
+	// times is as of readWaits, and zero if it is not known.
+	times
 	status
 	ranAt mono.Time
 }
@@ -156,21 +156,21 @@ func (f *family) listThreads(now mono.Time, p *process) {
 	}
 }
 
-// readWaits returns how long the threads have waited for a core since the last call. The kernel counts a wait when it ends.
-// None counts for over twice what it ran: Go's monitor thread, for one, waits behind its own process for most of the time.
-func (f *family) readWaits(now mono.Time) (sum time.Duration) {
+// readWaits returns how long the workers have waited for a core since the last call. The kernel counts a wait when it ends.
+func (f *family) readWaits(now mono.Time) time.Duration {
+	var spent []times
 	for _, t := range f.threads {
-		ran, waited := t.ran, t.waited
-		if t.ran = 0; now.Sub(t.ranAt) > restsAfter {
+		was := t.times
+		if t.times = (times{}); now.Sub(t.ranAt) > restsAfter {
 			continue
 		}
-		first, rest, _ := bytes.Cut(readAll(t.schedstat, f.text[:]), []byte(" "))
-		second, _, _ := bytes.Cut(rest, []byte(" "))
-		if t.ran, t.waited = time.Duration(number(first)), time.Duration(number(second)); ran > 0 && t.ran > 0 {
-			sum += min(t.waited-waited, 2*(t.ran-ran))
+		ran, rest, _ := bytes.Cut(readAll(t.schedstat, f.text[:]), []byte(" "))
+		waited, _, _ := bytes.Cut(rest, []byte(" "))
+		if t.times = (times{time.Duration(number(ran)), time.Duration(number(waited))}); was.ran > 0 && t.ran > 0 {
+			spent = append(spent, times{t.ran - was.ran, t.waited - was.waited})
 		}
 	}
-	return sum
+	return workersWaits(spent)
 }
 
 func (f *family) close() {

@@ -53,6 +53,25 @@ type Spells struct {
 	Baseline, Waited time.Duration
 }
 
+// times is how long a thread has run, and waited for a core.
+type times struct{ ran, waited time.Duration }
+
+// workersWaits leaves out the threads that ran far less than the busiest. No call waits when Go's
+// monitor thread does, for one, and on one core it waits behind its own process for most of the time.
+func workersWaits(threads []times) (sum time.Duration) {
+	const farLess = 5
+	var most time.Duration
+	for _, t := range threads {
+		most = max(most, t.ran)
+	}
+	for _, t := range threads {
+		if t.ran >= most/farLess {
+			sum += t.waited
+		}
+	}
+	return sum
+}
+
 // guard finds out by experiment how well the kernel protects baseline, and makes extra work rest where it does not.
 type guard struct {
 	cores int

@@ -178,6 +178,12 @@ func TestATwinThatHarmsWithCoresFreeTooRestsWithinTwoSeconds(t *testing.T) {
 	}
 }
 
+func TestOnlyTheWaitsOfThreadsThatDoTheWorkCount(t *testing.T) {
+	if got := workersWaits([]times{{60 * ms, 3 * ms}, {20 * ms, 30 * ms}, {3 * ms, 50 * ms}}); got != 33*ms {
+		t.Errorf("%v", got)
+	}
+}
+
 func TestTheLengthOfCallsIsReckonedFromTheClockAlone(t *testing.T) {
 	for _, mean := range []time.Duration{ms, 4 * ms} {
 		var (
