@@ -94,7 +94,7 @@ func (c *runCmd) Run() (err error) {
 	return err
 }
 
-// guardsFigures is what the last twin's own coin has shown: baseline's waits as a share of its CPU, without extra work and with, and the share of spells without.
+// guardsFigures is what the last twin's own coin has shown: baseline's waits as a share of its CPU, without extra work and with, and the time without.
 // It ends with all of the sidecar's CPU, over the jobs that it began.
 func (s *site) guardsFigures() string {
 	resp, err := http.Get("http://" + s.twin.web + "/metrics")
@@ -113,8 +113,8 @@ func (s *site) guardsFigures() string {
 	}
 	sidecar, _ := procfs.NewProc(s.twin.pid)
 	stat, _ := sidecar.Stat()
-	return fmt.Sprintf(" coin %.1f>%.1f%% off %.0f%% sidecar %.0fus", 100*spell("wait_", "off")/spell("cpu_", "off"), 100*spell("wait_", "on")/spell("cpu_", "on"),
-		100*spell("", "off")/(spell("", "off")+spell("", "on")), 1e6*stat.CPUTime()/(read(`ebb_gate_extra_calls_total{ending="finished"}`)+read(`ebb_gate_extra_calls_total{ending="abandoned"}`)))
+	return fmt.Sprintf(" coin %.1f>%.1f%% off %.1fs sidecar %.0fus", 100*spell("wait_", "off")/spell("cpu_", "off"), 100*spell("wait_", "on")/spell("cpu_", "on"),
+		spell("", "off"), 1e6*stat.CPUTime()/(read(`ebb_gate_extra_calls_total{ending="finished"}`)+read(`ebb_gate_extra_calls_total{ending="abandoned"}`)))
 }
 
 func (s *site) nextAddr() string {

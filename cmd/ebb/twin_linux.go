@@ -67,7 +67,7 @@ func twinMetrics(t *twin.Twin) prometheus.Collector {
 		}
 		for extra, spells := range map[string]twin.Spells{"on": stats.With, "off": stats.Without} {
 			arm := s.With("extra", extra)
-			arm.Counter("ebb_twin_spell_seconds_total", "Time in which the guard's coin had extra work on, or off.", spells.Span.Seconds())
+			arm.Counter("ebb_twin_spell_seconds_total", "Time in which the guard's coin had extra work off, or on. Spells with it on are weighted, so that the two compare.", spells.Span.Seconds())
 			arm.Counter("ebb_twin_spell_cpu_seconds_total", "Baseline's core-time in those spells.", spells.Baseline.Seconds())
 			arm.Counter("ebb_twin_spell_wait_seconds_total", "How long baseline's threads waited for a core in those spells.", spells.Waited.Seconds())
 		}

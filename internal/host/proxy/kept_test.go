@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/lanternfeed/ebb/internal/base/knownbug"
 	"github.com/lanternfeed/ebb/transport"
 )
 
@@ -173,4 +174,18 @@ func TestNoCallGetsWhatAnEarlierOneLeftOnItsConnection(t *testing.T) {
 	if err := post(t.Context(), b, "next"); err != nil {
 		t.Error(err)
 	}
+}
+
+// This test is expected to fail. HTTP/1.1 has nothing that ties an answer to its call.
+func TestASecondAnswerThatComesLateIsNotTakenForTheNextCalls(t *testing.T) {
+	b, _ := oneWorker(t, func(conn net.Conn, nth int, _ string) bool {
+		if nth == 1 {
+			fmt.Fprint(conn, "HTTP/1.1 200 OK\r\nContent-Length: 5\r\n\r\nfirst")
+		}
+		return nth == 0
+	})
+	if err := post(t.Context(), b, "first"); err != nil {
+		t.Fatal(err)
+	}
+	knownbug.Shows(t, post(t.Context(), b, "second") != nil, "the second call gets the first one's answer")
 }

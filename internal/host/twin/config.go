@@ -65,6 +65,7 @@ type Stats struct {
 	// Free is how many cores the guard has extra work keep free.
 	Free int
 	// With and Without sum the spells that the guard's coin gave extra work, and those that it did not.
+	// Most of the latter fall in bad times, so the former are weighted to match.
 	With, Without     Spells
 	Freezes, Restarts int64
 }

@@ -53,6 +53,11 @@ type Spells struct {
 	Baseline, Waited time.Duration
 }
 
+func (s *Spells) add(other Spells, weight float64) {
+	part := func(d time.Duration) time.Duration { return time.Duration(weight * float64(d)) }
+	*s = Spells{s.Span + part(other.Span), s.Baseline + part(other.Baseline), s.Waited + part(other.Waited)}
+}
+
 // times is how long a thread has run, and waited for a core.
 type times struct{ ran, waited time.Duration }
 
@@ -157,15 +162,16 @@ func (g *guard) endSpell(now mono.Time, ran, waited, tail time.Duration) {
 func (g *guard) slack() time.Duration { return suspectWaits * time.Duration(g.cores) }
 
 func (g *guard) judge(now mono.Time, s Spells, leeway float64) {
-	seconds, waited, sum := s.Span.Seconds(), s.Waited.Seconds(), &g.with
+	seconds, waited := s.Span.Seconds(), s.Waited.Seconds()
 	allowed := leeway * max(g.slow.level, 1.0/leastBusy) * seconds
 	if g.off {
-		allowed, sum = 0, &g.without
+		allowed = 0
+		g.without.add(s, 1)
 		g.calm += (waited/seconds - g.calm) / calmSpells
 	} else {
+		g.with.add(s, g.offChance/(1-g.offChance))
 		g.excess = min(max(g.excess+time.Duration((waited-waitShare*allowed-2*g.calm*seconds)*1e9), 0), 3*g.slack()/2)
 	}
-	*sum = Spells{sum.Span + s.Span, sum.Baseline + s.Baseline, sum.Waited + s.Waited}
 	g.waits.settle(g.toss, seconds, waited-waitShare*allowed)
 	g.slow.settle(g.toss, seconds, s.Baseline.Seconds()-slowShare*allowed)
 	switch {

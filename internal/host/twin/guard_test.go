@@ -178,6 +178,13 @@ func TestATwinThatHarmsWithCoresFreeTooRestsWithinTwoSeconds(t *testing.T) {
 	}
 }
 
+func TestTheSumsOfAHarmlessTwinsTwoArmsAgree(t *testing.T) {
+	_, g := host{cores: 1, neighbor: 0.3}.run(1, 10*time.Hour)
+	if with, without := g.with.Waited.Seconds()/g.with.Baseline.Seconds(), g.without.Waited.Seconds()/g.without.Baseline.Seconds(); math.Abs(with/without-1) > 0.04 {
+		t.Errorf("waits of %.3f with extra work, and %.3f without", with, without)
+	}
+}
+
 func TestOnlyTheWaitsOfThreadsThatDoTheWorkCount(t *testing.T) {
 	if got := workersWaits([]times{{60 * ms, 3 * ms}, {20 * ms, 30 * ms}, {3 * ms, 50 * ms}}); got != 33*ms {
 		t.Errorf("%v", got)
