@@ -26,6 +26,7 @@ import (
 
 	"github.com/lanternfeed/ebb"
 	"github.com/lanternfeed/ebb/internal/base/slowtest"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 	"github.com/lanternfeed/ebb/transport"
 )
 
@@ -305,6 +306,9 @@ func TestACopyThatSpinsIsFrozenWithAdvice(t *testing.T) {
 	if _, page := fetch(http.DefaultClient, http.MethodGet, p.addrs.HTTP+"/metrics", nil); !strings.Contains(page, `ebb_twin_held{reason="spinning"} 1`) {
 		t.Error("the metrics do not give the reason")
 	}
+	awaitStatus(t, transport.Config{}, []string{p.pilot.Server}, "the leader to give it", func(s *pb.ClusterStatus) bool {
+		return strings.Contains(s.String(), "OMP_WAIT_POLICY")
+	})
 }
 
 // The kernel can leave a process so, if it was being forked while the copy was frozen and thawed.

@@ -12,7 +12,7 @@ import (
 // twinReasons are by twin.Reason.
 var twinReasons = map[string]struct{ because, remedy string }{
 	"misplaced": {"the idle class would not protect baseline where they run", "Start each twin and its baseline from one script or unit, or give the twin's cgroup cpu.idle or the least weight."},
-	"harmful":   {"they kept baseline's threads waiting for cores", "Give each twin a cgroup with cpu.idle or the least weight, and baseline no more busy threads than cores."},
+	"harmful":   {"they kept baseline's threads waiting for cores", "Give each twin a cgroup with cpu.idle, and baseline no more busy threads than cores."},
 	"slowing":   {"baseline's calls took more CPU beside them", "Lower the twins' --slots: they share the memory's bandwidth, caches or hardware threads with baseline."},
 	"spinning":  {"their servers compute while they have no call", "Turn spinning off in both copies, as with OMP_WAIT_POLICY=passive, or give each call one thread."},
 	"full":      {"baseline leaves too little CPU", "Add hosts or replicas. If baseline is not that busy, turn its threads' spinning off."},

@@ -48,7 +48,7 @@ const stopSpinning = "turn spinning off in both copies (OMP_WAIT_POLICY=passive,
 
 // advice says what to change. That for Misplaced depends on the place.
 var advice = map[Reason]string{
-	Harmful:  "baseline's threads waited for cores that extra work had: give the twin a cgroup beside baseline's with cpu.idle or the least weight, and give baseline no more busy threads than cores",
+	Harmful:  "baseline's threads waited for cores that extra work had: give the twin a cgroup beside baseline's with cpu.idle, and give baseline no more busy threads than cores",
 	Slowing:  "baseline took more CPU beside extra work, so the two compete for the memory's bandwidth, for caches or for hardware threads: lower --slots",
 	Spinning: "the copy computes while it has no call, so its threads spin, and baseline's probably do too: " + stopSpinning,
 	Full:     "baseline leaves too little CPU. If it is not that busy, its threads spin: " + stopSpinning,

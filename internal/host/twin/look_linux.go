@@ -119,7 +119,7 @@ func (t *Twin) actLocked(now mono.Time) {
 	t.sight.Baseline, t.sight.Calls = t.baseline.used, t.pace.Calls()
 	busy := len(t.baseline.runnable)
 	t.sight.Taken = max(busy, min(busy+t.guard.free, t.cores), t.cores-t.slots)
-	t.sight.Usable = min(float64(t.slots), t.quota.cores(now))
+	t.sight.Usable, t.sight.Held = min(float64(t.slots), t.quota.cores(now)), string(t.heldLocked(now))
 	if waits {
 		t.sight.Taken = max(t.sight.Taken, t.cores)
 	}
