@@ -13,8 +13,6 @@ const (
 	waitShare, slowShare = 0.02, 0.02
 	// The promise is about requests. Where they take longer than this host's slowest calls, the shares are that many times more, up to mostLeeway.
 	mostLeeway = 5
-	// Jobs are given about windowShare of their requests' p99.
-	windowShare = 0.67
 	// Baseline counts as busy for at least one part in leastBusy of a core, or the waits of an idle one's housekeeping would add up.
 	leastBusy = 10
 
@@ -141,7 +139,7 @@ func (g *guard) spellEnds() mono.Time { return g.since.Add(g.length) }
 // endSpell takes what baseline did in the spell, and how long its slowest calls take here. It tosses the coin for the next.
 func (g *guard) endSpell(now mono.Time, ran, waited, tail time.Duration) {
 	if g.offChance > 0 {
-		g.judge(now, Spells{now.Sub(g.since), ran, waited}, min(max(float64(g.window)/windowShare/float64(max(tail, 1)), 1), mostLeeway))
+		g.judge(now, Spells{now.Sub(g.since), ran, waited}, min(max(float64(g.window)/float64(max(tail, 1)), 1), mostLeeway))
 	}
 	g.ease(now)
 	next, suspect := toss{length: usualSpell}, g.excess > g.slack()
