@@ -8,18 +8,90 @@ The targets, at 60% load, were 40% of the spare CPU in served replies on one cor
 
 ## Method
 
-`bench/twin race SETUP...` runs real plans through a relay, against a Go HTTP server, with Poisson calls of 4 ms. Spells of 1 s with and without extra work replay the same calls. *Share* is the part of the spare CPU that reached served replies. *Waits* is how long baseline's threads waited for a core, over their CPU time. `side=20` gives each request a 20 ms wait besides, so that plans have about 18 ms in place of 6. p99 is then that of baseline's own call.
+`bench/twin race SETUP...` runs real plans through a relay, against a Go HTTP server, with Poisson calls of 4 ms. Spells of 1 s with and without extra work replay the same calls. *Share* is the part of the spare CPU that reached served replies. *Waits* is how long baseline's threads waited for a core, over their CPU time. `side=20` gives each request a 20 ms wait besides, so that plans have about 18 ms in place of 6. p99 is that of whole requests. In the first races, from "The race on four cores" on, it is that of baseline's own call.
 
-All figures are from a quiet VM of 32 cores, with six set-ups side by side, on a 7.3 kernel that is not a stock one. **Each is one run of 24 to 40 s. A p99 ratio is good to about ±0.05 on one core and ±0.08 on four.** In the third race 1 to 5% of the time was stolen, which made the governor hold back, so compare its rows only with each other.
+The later figures are from ten cores of an AMD VM of 32, whose others ran simulations, with two set-ups side by side. Its stolen time ranged from 0 to 30%, and harvest follows that, so compare only set-ups that ran together.
+
+The first races were on a quiet VM of 32 cores, with six set-ups side by side, on a 7.3 kernel that is not a stock one. **Each is one run of 24 to 40 s. A p99 ratio is good to about ±0.05 on one core and ±0.08 on four.** In the third race 1 to 5% of the time was stolen, which made the governor hold back, so compare its rows only with each other.
 
 ## Where it stands
 
-| Target | Result | What stands in the way |
+With [the coin](a-coin-for-the-twin.md) and the fleet's trial on. Each run is `--warmup 16s --for 56s`, on a new seed. No request failed in any race.
+
+| Target | `SETUP` | Share | p99 | Stolen |
+|---|---|---|---|---|
+| One core: 40%, p99 within 1.05 | `hosts=4,cores=1` | 49, 43, **20%** | 1.04, 0.96, 1.01 | Under 1% |
+| | The same, `--always` | 40, 50, **23%** | | Under 1% |
+| Four cores: 25% | `side=20,place=idle` | 31, 30, **24%** | **1.09**, 0.99, 0.86 | 2, 2, 6% |
+| | The same, with a looser limit that it did not reach | 36, 32, 45% | 1.00, 1.04, 1.03 | 1, 2, 0.4% |
+| | The same, `--always` | 39, 48, 30% | | 0.2, 0.1, 1.5% |
+| | `side=20`, with no cgroup | 27, 23, 21% | **1.06**, 1.03, **1.16** | 2, 2, 6% |
+| | `place=idle`, where plans have 6 ms | 17, 12, 10% | 1.04, 1.02, 1.04 | 0.3, 0.7, 1% |
+| | `cores=4`, the same with no cgroup, on an earlier build | 9, 10, 11% | **1.06, 1.06, 1.21** | 2% |
+
+- In the two low runs on one core the fleet's trial throttled 66% and 31% of requests, though p99 was 1.01 in the first. About one start in four stayed low like that. Three earlier runs gave 49, 35 and 33%, with 0.2, 4 and 2% stolen, beside the gate's 59, 42 and 46%.
+- With no cgroup, a twin on four cores adds about as much to baseline's waits as its limit allows. The guard had it keep a core free in two of the three runs.
+- With 6 ms for a plan, 25% is missed, by the gate too. The next section shows why.
+
+## Where a job's time goes
+
+`--always offer=0.1,side=40`, so that jobs seldom wait for each other and few are late. A job is 4 ms of work, which is the limit. Cells have the median, p90 and p99 in ms, from one run of 10 s with at most 1.1% stolen.
+
+| Four cores | Until its handler begins | In it, beyond its work | From there to the plan |
+|---|---|---|---|
+| The idle class | 4.6, 16, 31 | 2.6, 12, 22 | 0.7, 3.8, 11 |
+| An idle cgroup, steered | 4.7, 16, 28 | 1.5, 8.7, 17 | 0.7, 3.7, 10 |
+| The gate | 3.6, 16, 24 | 0.3, 7.0, 18 | 0.4, 0.7, 2 |
+
+**Most of it is the wait for a core that baseline leaves, and the gate has that too.** So with 6 ms for a plan, even the gate serves only 14 to 23%.
+
+A trace of the kernel's `sched_switch` and `sched_wakeup` on the four cores (`perf record -C`, 4 s, `side=20`) shows the rest:
+
+| Finding | In 4 s |
+|---|---|
+| The copy's threads ran, and waited while another core was idle | 2.0 s and 2.6 s |
+| The main cause: baseline takes the copy's core though another is idle, and nothing pulls the copy there | 800 times, 2.5 ms each |
+| An idle-class sidecar that wakes on the copy's core waits for it | 1 to 2 ms, against 0.04 to 0.4 in the normal class |
+| Baseline waits behind its own threads, without and with a twin | 0.12 s and 0.37 s |
+| Baseline is preempted by the copy or the sidecar, which had waited behind it | 0.17 s |
+
+## What the trace suggested
+
+Each row is pairs that ran side by side, for 16 to 24 s, with a guard that never convicts. The switches are in `bench/patches/twin-switches.patch`. Shares are in percent.
+
+| Change | 18 ms or more | 6 ms | Added waits | Kept |
+|---|---|---|---|---|
+| In an idle cgroup, the sidecar in the normal class | 15 to 17, 18 to 19, 18.5 to 18.3 | 3.3 to 5.5, 8.2 to 6.7 | A third less, in four of five | Yes |
+| There, also **steer**: each millisecond, move the copy's waiting threads to free cores | 42 to 47, 31 to 39, 18 to 23 | 5.0 to 6.0, 9.4 to 10.8 | The same or less | Yes |
+| Steer from the idle class | 24 to 23, 23 to 23, 12 to 12 | 9.5 to 8.7 | About the same | No |
+| The normal class with no cgroup; with steering | | 14; 21, each in a run with little stolen | **10%; 15%**, and p99 1.17; 1.7 | No |
+| The normal class in a cgroup of the least weight | 30 to 29 | 17 | **6 to 11%** | No |
+| Look every millisecond while baseline has all cores | 8.2 to 7.9 | 10.8 to 8.7, 3.8 to 5.2, 2.7 to 2.1, 4.9 to 6.2 | The same | No |
+
+**My wrong guess was that the least weight is as good as `cpu.idle`.** The kernel takes a core for idle only if all on it is in the idle class or an idle cgroup. Otherwise baseline's thread wakes behind another of its own. So in Kubernetes, which sets only weights, the sidecar stays in the idle class.
+
+## The sidecar's cost
+
+A profile showed two faults. Overlapping calls closed each other's connections, so two in five dialed anew. And each ordinary system call woke Go's monitor thread, which took 17% of the samples, and now takes 2.5%.
+With both put right, all of the sidecar's CPU over its jobs fell from 895 to 778 µs, and from 1,006 to 711, in two pairs with 4% stolen. With none stolen it is about 550. What is left is flat: looks are 22%, and three writes 18%.
+
+## `practice/unmodified`
+
+The simulator now charges a twin's call 450 µs, and not 260. It gives 0.400, 0.411 and 0.399 on seeds 911 to 913, with deep coverage of 2 to 3%. **The target of 0.48 is missed, and the sidecar is not what stands in the way.** On the scenario's own seed:
+
+| Variant, at 260 µs | Harvest | Deep coverage |
 |---|---|---|
-| One core: 40%, p99 within 1.05 | 30%, 0.98 | Measured with 3% stolen. A ninth of requests are still late, since the dispatcher learns of baseline only by silence. |
-| Four cores: 25% | 24%, or 31% in its own cgroup, if plans have 18 ms. 2 to 6% if they have 6 ms, where the gate has 14 to 23%. | The copy's threads wait behind baseline's. |
-| `practice/unmodified`: 0.48 | 0.414, simulated, with deep coverage of 4% against 6% | The cost of a call, and lateness |
-| The real service: 1.5 times the timeout's gain | **0.45 times** | The governor throttled 41% of requests, with 3 to 5% stolen, and most of the loss is `heavy`'s. |
+| As it was | 0.42 | 3.9% |
+| Calls cost nothing, which bounds what sending an order's calls together could gain | 0.42 | 5.5% |
+| The same, and the sidecar knows at once of each free core | 0.42 | 6.3% |
+| The same, and it copies jobs three times as soon | 0.42 | 6.8% |
+| Every job is copied at once | 0.41 | 4.7% |
+| Two parts at most; one job more than there are free cores | 0.40; 0.40 | 3.4%; 3.8% |
+| **Servers that yield, with gates** | 0.37 | 1.4% |
+
+A deep plan is 24 ms of CPU in a chain of three stages, in four parts, on hosts that are 60% busy, and baseline's whole p99 is 27 ms. Over half of its attempts are late in every variant, and what it gains it partly takes from `heavy` on the replicas. So I did not build the joining of calls. The scenario has not run on real processes, which takes 32 cores.
+
+## The real service and the drill, with the first guard
 
 **The real service** (`bench/realservice/run.sh WORK roomy --arms ebb-twin timeout timeout-idle --seconds 30 --warm 16`), three seeds, with the final code and the guard on. Every arm kept p99, at 1.00 to 1.02, and no request failed.
 
@@ -40,7 +112,8 @@ All figures are from a quiet VM of 32 cores, with six set-ups side by side, on a
 
 On the shared machine, with about a third of the time stolen and other tests on its cores, the drill served **no deeper list** in three runs, and failed no request. Where I read the logs, the twins had held back as `harmful`, and the dispatcher as `starved`. The guard cannot tell a neighbor's or a hypervisor's delay from its own while it runs too.
 
-A last race of the final code is void, since 31 to 44% of the time was stolen. Shares were 0 to 2%, and p99 ratios 0.6 to 2.5. So the rows below, and the first two above, are from before the last changes.
+The real service was run again on a quiet VM, still with that guard. Twins gained 0.246, 0.238 and 0.253, and the timeout 0.284 and 0.279, which is **0.87 times**, against a target of 1.5. With `heavy` worth 0.32 and `deep` 0.26, and one plan for a request, even full coverage is 1.14 times the timeout's gain.
+[The coin's entry](a-coin-for-the-twin.md) has the drill with the present guard.
 
 ## The race on four cores
 
@@ -87,9 +160,9 @@ Also tried, with tight deadlines, where all designs served 2 to 6%: the sidecar 
 
 The last row had 3.2% stolen, and the others about 5%. Variants of it, at 4 to 5%: using the quickest round trip for admission too, 29%; copying only jobs that lie unread, 27%; marking the host blocked and copying nothing, 24%. In another batch, with the governor holding back: less patience 19%, the sidecar at nice 19 18%, slices of 0.1 ms for the copy 20%, a look every 20 ms 21%. Freezing made no difference on one core, at 24 to 25% in all variants of the first race.
 
-## How the guard measures harm
+## How the first guard measured harm
 
-It needs a figure that is small when baseline waits only for itself. A trial of on and off spells would take minutes to see 2%. So at each look it counts baseline's runnable threads that have no core, and charges extra work's CPU time in that interval, up to the wait that the kernel then books.
+[A coin](a-coin-for-the-twin.md) has replaced it. It needed a figure that is small when baseline waits only for itself. A trial of on and off spells would take minutes to see 2%. So at each look it counts baseline's runnable threads that have no core, and charges extra work's CPU time in that interval, up to the wait that the kernel then books.
 
 My first version had no such bound, and convicted a real FAISS host. The second missed ticks that the copy kept with no look inside them: with calls of 1 ms it reckoned 1.5% where waits rose by 7%. The third adds waits that baseline's other threads cannot explain.
 
@@ -116,24 +189,21 @@ A limit of 2% of baseline's CPU is too strict for a call of 1 ms in a request of
 | **Idle class** | 2.1, 4.3, 4.9 ms | 2.1, 4.4, 4.9 ms |
 | The copy has slices of 0.1 ms | 2.0, 3.9, 4.8 | 2.1, 4.6, 5.2 |
 | Nice 19 | 0.7, 1.0, 5.2 | 0.9, 1.2, 4.6 |
+| **The normal class, in an idle cgroup**, three runs of 200 | 0.7 to 0.9, 0.9 to 2.1, 1.6 to 11 | 1.0 to 1.1, 1.3 to 2.1, 3.1 to 7.5 |
+| The idle class, on that busier VM | 3.0, 5.4, 12 | 3.1, 6.4, 17 |
 
-**The target of 1 ms is missed.** A sidecar in the idle class waits for the copy's tick before it hears the notice. At nice 19 it does not, but it doubles the harm that the guard reckons, so I kept the idle class.
+These times include the call's round trip, and the reading of `/proc` that sees the freeze. **The target of 1 ms is about met at the median in an idle cgroup, and missed otherwise.** A sidecar in the idle class waits for the copy's tick before it hears the notice. At nice 19 it does not, but it doubles the harm that the guard reckons, so I kept the idle class.
 
 ## What is not shown
 
-- **Memory bandwidth.** The guard is blind to it, and only the governor stands behind it. Its one bad run had p99 of baseline's call at 1.56, inside requests that hid that.
-- **Calls of 1 ms on one core**, at 30% with `side=20`, had p99 of baseline's call at 1.16 to 1.25. A set-up with no twin at all had 1.14, so most of that is the front end's. The gate had 0.98.
-- **The third form of the guard** was written after the three races, so their figures do not include its convictions.
-- **Spinning.** A pool that spins served nothing, as `full` or because the dispatcher found no spare CPU. The `spinning` verdict has only a unit test.
+- **Calls of 1 ms on one core**, at 60% with `side=20`, served 27%, with p99 at 1.075, in one run.
 - **A quota** of 2 on four cores, at 40% and 60% of it, had no throttle, but the twin served under 1%.
-- Stock kernels, cgroup version 2, real containers, a user other than root, a gRPC copy, and relays of 0.5.
+- **Timings on a stock kernel.** The twin's tests passed on Debian's 6.1 with cgroups of version 2, under emulation, where times mean nothing.
+- A real pool that spins: the test's copy spins without end. The cost of a gRPC copy. Kubernetes and systemd themselves, and relays of 0.5.
 
 ## Next steps, in order
 
-1. Run the races again with the guard on, three times each, and set its limits from `reckoned` against `waits`. Then repeat the real service with no stolen time, and find why the governor throttles there.
-2. Where the twin has a cgroup of the least weight, leave the sidecar in the normal class, and put only the copy in the idle class. The cgroup protects baseline. The sidecar could then freeze within a millisecond, and would not wait behind the copy.
-3. Four cores with tight deadlines: a job has 6 ms and loses about 5 to waiting. Trace one job's wake-ups, and try the same on a stock kernel, since this one packs threads onto few cores. `sched_ext`, which it lacks, would put the copy strictly below baseline and let idle cores pull.
-4. Cut the sidecar's cost, which is still about 0.5 ms a job. In `practice/unmodified`, simulated, 58% of deep attempts are late, and a shard's call of 0.6 ms costs 0.3 ms more. Send one order's calls to a host together, and have `ebb.Split` make fewer parts for a twin. The simulator's costs for the twin are from before kept connections.
-5. See memory bandwidth: compare baseline's CPU rate between the host's own spells with and without extra work.
-6. Baseline's calls are reckoned, and are not in `ebb_gate_baseline_calls_total`. `ebb explain` does not show why a twin holds back.
-7. Once the twin wins on several cores, advise `proxy --baseline` only for backends that are not bound by CPU.
+1. Repeat the races on a machine with nothing else on it, and run `practice/unmodified` on real processes.
+2. Let a twin that has the least weight make an idle cgroup inside its own, where that is writable, and measure whether the kernel then takes its cores for idle.
+3. With 6 ms for a plan, only more time or a core kept free helps. `sched_ext` could keep baseline off the copy's core while another is idle.
+4. Baseline's calls are reckoned, and are not in `ebb_gate_baseline_calls_total`.

@@ -29,6 +29,8 @@ The trial's figures were mostly noise. Its five controls alone ranged from 34 to
 
 Nothing in the gate was changed.
 
+Three later runs of `design=gate,hosts=4,cores=1`, on a VM with other work, gave 1.02 (0.98 to 1.08) with 0.2% stolen, 0.99 (0.94 to 1.03) with 2%, and 1.29 (0.84 to 1.68) with 4 to 6%. In the last, the gate with no extra work had 1.35, and in order it was still 1.26. So that run shows pauses, and neither extra work nor a worse order.
+
 ## Wrong guess
 
 I expected baseline's own polls to be the cause, since they let calls overtake. They stop for a minute at the first overtaking, so they cannot be. Which of the gate's timers or goroutines shifts the order was not found.
