@@ -196,6 +196,7 @@ These times include the call's round trip, and the reading of `/proc` that sees 
 
 ## What is not shown
 
+- The races are from before the twin checked its ports for as long as it runs, which takes up to 0.5% of a core.
 - **Calls of 1 ms on one core**, at 60% with `side=20`, served 27%, with p99 at 1.075, in one run.
 - **A quota** of 2 on four cores, at 40% and 60% of it, had no throttle, but the twin served under 1%.
 - **Timings on a stock kernel.** The twin's tests passed on Debian's 6.1 with cgroups of version 2, under emulation, where times mean nothing.

@@ -338,6 +338,31 @@ func TestACopyThatSharesAPortWithBaselineIsEnded(t *testing.T) {
 	}
 }
 
+func TestACopyThatSharesAPortWithBaselineOnlyLaterIsEnded(t *testing.T) {
+	p := startBaseline(t)
+	own, trigger := freeAddr(), p.hang
+	script := fmt.Sprintf(`%s=%s "$0" & until [ -e %s ]; do sleep 0.1; done; %[1]s=%[4]s "$0"`, asModel, own, trigger, p.baselineAddr)
+	sidecar := spawnEbb(t, "twin", "--pool", "model", "--beside", strconv.Itoa(p.baseline.cmd.Process.Pid), "--backend", "http://"+own, "--relay", p.pilot.Relay, "--http", freeAddr(),
+		"--", "sh", "-c", script, p.program)
+	awaitMore(t, "enhanced replies", &startService(t, transport.Config{}, callOverHTTP, p.pilot.Relay).enhanced, 100)
+	must(0, os.WriteFile(trigger, nil, 0o600))
+	if status := sidecar.wait(); status == 0 || !strings.Contains(sidecar.stderr.String(), "ports of its own") {
+		t.Errorf("exit status %d: %s", status, sidecar.stderr.String())
+	}
+}
+
+func TestACopyThatHangsWithNoCallIsReplaced(t *testing.T) {
+	p := startBaseline(t)
+	p.startTwin("", "--health", "/", "--timeout", "1s")
+	eventually(t, "the copy to be ready", func() bool {
+		code, _ := fetch(http.DefaultClient, http.MethodGet, p.addrs.HTTP+"/readyz", nil)
+		return code == http.StatusOK
+	})
+	old := p.copyPID()
+	must(0, os.WriteFile(p.hang, nil, 0o600))
+	p.awaitState("the copy to end", old, "gone")
+}
+
 func TestATwinRefusesWhatCannotWork(t *testing.T) {
 	t.Parallel()
 	taken := must(net.Listen("tcp", "127.0.0.1:0"))

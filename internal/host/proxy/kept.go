@@ -28,6 +28,8 @@ type kept struct {
 	fresh int // calls on new connections
 	// open counts those that have had an answer, idle or not. The backend has been seen to serve most at once.
 	open, most int
+	// strays is set for good once the backend has sent what no call asked for. The next such answer could pass for a call's own.
+	strays bool
 }
 
 type keptConn struct {
@@ -55,6 +57,13 @@ func newKeptConn(conn net.Conn) *keptConn {
 	return &keptConn{conn, s, bufio.NewReader(s)}
 }
 
+// hasMore tells a connection that is not silent because of stray bytes from one that has been closed.
+func (c *keptConn) hasMore() bool {
+	_ = c.SetReadDeadline(time.Now().Add(time.Second)) // Neither has to be waited for, unless there was only one byte.
+	_, err := c.answers.Peek(1)
+	return err == nil
+}
+
 func (k *kept) mayBeAwaited() bool { return k.fresh > 0 && k.open+k.fresh > k.most }
 
 func (k *kept) release(c *keptConn) {
@@ -68,9 +77,10 @@ func (k *kept) take(reuse bool) *keptConn {
 	defer k.mu.Unlock()
 	for len(k.idle) > 0 {
 		c := k.idle[len(k.idle)-1]
-		if k.idle = k.idle[:len(k.idle)-1]; reuse && c.wire.isSilent() {
+		if k.idle = k.idle[:len(k.idle)-1]; reuse && !k.strays && c.wire.isSilent() {
 			return c
 		}
+		k.strays = k.strays || reuse && c.hasMore()
 		k.most = 0 // One that the backend had closed may have been counted.
 		k.release(c)
 	}
@@ -98,7 +108,7 @@ func (k *kept) end(c *keptConn, fresh bool) {
 	if fresh {
 		k.open, k.most = k.open+1, max(k.most, k.open+1)
 	}
-	if allowed && !k.mayBeAwaited() {
+	if allowed && !k.strays && !k.mayBeAwaited() {
 		k.idle = append(k.idle, c)
 	} else {
 		k.release(c)

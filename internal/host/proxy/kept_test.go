@@ -189,3 +189,21 @@ func TestASecondAnswerThatComesLateIsNotTakenForTheNextCalls(t *testing.T) {
 	}
 	knownbug.Shows(t, post(t.Context(), b, "second") != nil, "the second call gets the first one's answer")
 }
+
+func TestABackendThatHasAnsweredUnaskedKeepsNoConnectionAgain(t *testing.T) {
+	conns := make(chan net.Conn, 10)
+	b, accepted := oneWorker(t, func(conn net.Conn, _ int, _ string) bool { conns <- conn; return true })
+	for i := range 4 {
+		if err := post(t.Context(), b, "x"); err != nil {
+			t.Fatal(err)
+		}
+		if conn := <-conns; i == 0 {
+			fmt.Fprint(conn, "HTTP/1.1 200 OK\r\n\r\n")
+			for b.kept.isOpen() {
+			}
+		}
+	}
+	if accepted.Load() != 4 {
+		t.Errorf("%d connections", accepted.Load())
+	}
+}

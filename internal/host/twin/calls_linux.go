@@ -54,7 +54,11 @@ func (t *Twin) around(ctx context.Context, probe bool, do func(context.Context) 
 		if t.calledAt = mono.Now(); !probe {
 			t.workedAt = t.calledAt
 		}
+		if probe && t.copy != nil && !errors.Is(err, errFrozen) {
+			t.copy.ailing = err != nil && t.copy.listens
+		}
 		if err == nil && t.copy != nil {
+			t.copy.ailed = 0
 			t.copy.listens, t.copy.served = true, t.copy.served || !probe
 		}
 	})
@@ -77,6 +81,13 @@ func (t *Twin) hangUpLocked() {
 
 // ageCallsLocked charges the calls for a time in which the copy could run. A copy that has hung is killed, since it serves nobody else.
 func (t *Twin) ageCallsLocked(span time.Duration) {
+	if c := t.copy; c != nil && c.ailing && !c.frozen { // It gets no call that could time out.
+		if c.ailed += min(span, idleLook); c.ailed > t.cfg.Proxy.Timeout {
+			t.log.Warn("its probes keep failing, so the copy is killed", "timeout", t.cfg.Proxy.Timeout)
+			c.ailing = false
+			c.kill()
+		}
+	}
 	for c := range t.calls {
 		// The sidecar is late only when it gets no CPU either.
 		if c.left -= min(span, idleLook); c.left > 0 {

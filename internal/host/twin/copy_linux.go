@@ -27,14 +27,25 @@ type serverCopy struct {
 	frozen  bool
 	// served is set once it has answered a call. Until then it may be loading.
 	served bool
-	// listens is set once it has passed a probe, and vetted once its ports have been checked since.
-	listens, vetted bool
-	// sockets is as of the last check.
-	sockets []string
+	// listens is set once it has passed a probe.
+	listens bool
+	// ailing is set while its probes fail, and ailed is the time in which it could run since.
+	ailing bool
+	ailed  time.Duration
+	// listeners are the machine's, and checked counts both copies' processes, as of the last check of its ports. The next is due at checkAt.
+	listeners map[string]int
+	checked   int
+	checkAt   mono.Time
 }
 
-// tie tethers the process groups that have none yet, and takes back any thread that has left the idle class.
+// tie tethers the process groups that have none yet, forgets those that have ended, and takes back any thread that has left the idle class.
 func (c *serverCopy) tie() (err error) {
+	for group, t := range c.tethers {
+		if errors.Is(unix.Kill(-group, 0), unix.ESRCH) {
+			t.cut()
+			delete(c.tethers, group)
+		}
+	}
 	for pid := range c.processes {
 		group, gone := unix.Getpgid(pid)
 		if _, tied := c.tethers[group]; gone != nil || tied || group == unix.Getpgrp() {
@@ -67,8 +78,8 @@ func (c *serverCopy) setFrozen(frozen bool) {
 			_ = unix.Tgkill(t.of.pid, t.id, signal)
 		}
 	}
-	for group := range c.tethers {
-		_ = unix.Kill(-group, signal)
+	for _, t := range c.tethers {
+		t.signal(signal)
 	}
 }
 
@@ -77,8 +88,8 @@ func (c *serverCopy) thawStrays() {
 	if c.frozen || c.listens {
 		return
 	}
-	for group := range c.tethers {
-		_ = unix.Kill(-group, unix.SIGCONT)
+	for _, t := range c.tethers {
+		t.signal(unix.SIGCONT)
 	}
 }
 

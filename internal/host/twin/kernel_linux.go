@@ -52,26 +52,42 @@ func stepBack(cores *unix.CPUSet, idle bool) error {
 	return os.WriteFile("/proc/self/oom_score_adj", []byte("1000"), 0)
 }
 
-// tether has the kernel kill a process group when it is closed, as it is however this process ends.
-// It is a pipe, and whichever end is closed first signals the owner of the other.
-type tether [2]int
+// tether signals a process group through pipes that it owns. Unlike its number, those can never come to mean another group.
+type tether struct {
+	// Whichever end of deadly is closed first has the kernel kill the group, as happens however this process ends.
+	deadly, bell [2]int
+}
 
 func newTether(group int) (t tether, err error) {
-	if err := unix.Pipe2(t[:], unix.O_CLOEXEC); err != nil {
-		return t, err
-	}
-	for _, end := range t {
+	t = tether{[2]int{-1, -1}, [2]int{-1, -1}}
+	err = errors.Join(unix.Pipe2(t.deadly[:], unix.O_CLOEXEC), unix.Pipe2(t.bell[:], unix.O_CLOEXEC))
+	for _, end := range []int{t.deadly[0], t.deadly[1], t.bell[0]} {
 		for _, set := range [][2]int{{unix.F_SETOWN, -group}, {unix.F_SETSIG, int(unix.SIGKILL)}, {unix.F_SETFL, unix.O_ASYNC}} {
-			if _, err := unix.FcntlInt(uintptr(end), set[0], set[1]); err != nil {
-				t.cut()
-				return t, err
+			if err == nil {
+				_, err = unix.FcntlInt(uintptr(end), set[0], set[1])
 			}
 		}
 	}
-	return t, nil
+	if err != nil {
+		t.cut()
+	}
+	return t, err
 }
 
-func (t tether) cut() { _, _ = unix.Close(t[0]), unix.Close(t[1]) }
+func (t tether) signal(signal syscall.Signal) {
+	ring := []byte{0}
+	if _, err := unix.FcntlInt(uintptr(t.bell[0]), unix.F_SETSIG, int(signal)); err == nil {
+		if n, _ := unix.Write(t.bell[1], ring); n > 0 {
+			_, _ = unix.Read(t.bell[0], ring)
+		}
+	}
+}
+
+func (t tether) cut() {
+	for _, end := range []int{t.deadly[0], t.deadly[1], t.bell[0], t.bell[1]} {
+		_ = unix.Close(end)
+	}
+}
 
 // alarm is a timer that is exact, where Go's may be a millisecond late. Its calls are raw, since others would wake Go's monitor thread.
 type alarm struct {

@@ -12,7 +12,7 @@ import (
 func listeners() map[string]int {
 	const listening = 0x0A
 	proc, _ := procfs.NewDefaultFS() // A twin does not start without it.
-	v4, _ := proc.NetTCP()           //nolint:staticcheck // Netlink is quicker, but this is read only while a copy starts.
+	v4, _ := proc.NetTCP()           //nolint:staticcheck // Netlink is quicker, but this is read seldom.
 	v6, _ := proc.NetTCP6()          //nolint:staticcheck // The same.
 	ports := map[string]int{}
 	for _, s := range slices.Concat(v4, v6) {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/base/owncpu"
 	"github.com/lanternfeed/ebb/internal/base/wait"
 )
 
@@ -48,23 +49,26 @@ func (t *Twin) keepReviewing(ctx context.Context) error {
 	}
 }
 
-// checkPorts fails if a copy that is starting listens on a port of baseline's, as SO_REUSEPORT lets it. It would get some of baseline's calls.
+// checkPorts fails if the copy listens on a port of baseline's, as SO_REUSEPORT lets it. It would get some of baseline's calls.
+// Either may open a port at any time.
 func (t *Twin) checkPorts() error {
 	t.mu.Lock()
-	c := t.copy
-	if c == nil || c.vetted {
+	c, began := t.copy, mono.Now()
+	if c == nil || c.listens && began < c.checkAt {
 		t.mu.Unlock()
 		return nil
 	}
-	c.vetted = c.listens
 	own, baseline := slices.Collect(maps.Keys(c.processes)), slices.Collect(maps.Keys(t.baseline.processes))
 	t.mu.Unlock()
-	// The kernel takes milliseconds to list its sockets.
-	had := c.sockets
-	if c.sockets = socketsOf(own...); slices.Equal(had, c.sockets) && !c.vetted {
+	// The kernel takes milliseconds to list its sockets, so that gets one part in checkParts of the time at most.
+	const checkParts, longestWait = 200, 10 * time.Second
+	used := owncpu.Used()
+	sockets := listeners()
+	c.checkAt = began.Add(min(checkParts*(owncpu.Used()-used), longestWait))
+	if maps.Equal(sockets, c.listeners) && c.checked == len(own)+len(baseline) {
 		return nil
 	}
-	sockets := listeners()
+	c.listeners, c.checked = sockets, len(own)+len(baseline)
 	taken := portsOf(sockets, baseline...)
 	for _, port := range portsOf(sockets, own...) {
 		if slices.Contains(taken, port) {
