@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -25,6 +26,7 @@ import (
 
 	"github.com/lanternfeed/ebb"
 	"github.com/lanternfeed/ebb/internal/base/slowtest"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 	"github.com/lanternfeed/ebb/transport"
 )
 
@@ -83,6 +85,8 @@ type pair struct {
 	user    *syscall.Credential
 	// cgroup, if set, is the folder of the one for the next process.
 	cgroup string
+	// inside, if set, is a command that runs that process.
+	inside []string
 }
 
 // startBaseline is for tests that wait for the idle class, which gets next to nothing on a machine that other tests fill.
@@ -104,7 +108,8 @@ func startBaselineAs(t *testing.T, user *syscall.Credential) *pair {
 }
 
 func (p *pair) spawn(env string, args ...string) *process {
-	cmd := exec.Command(p.program, args...)
+	args = slices.Concat(p.inside, []string{p.program}, args)
+	cmd := exec.Command(args[0], args[1:]...)
 	if p.cgroup != "" { // It waits to be moved, since its user may not move it.
 		cmd = exec.Command("sh", append([]string{"-c", `until grep -qx $$ "$0/cgroup.procs"; do sleep 0.05; done; exec "$@"`, p.cgroup}, cmd.Args...)...)
 	}
@@ -301,6 +306,9 @@ func TestACopyThatSpinsIsFrozenWithAdvice(t *testing.T) {
 	if _, page := fetch(http.DefaultClient, http.MethodGet, p.addrs.HTTP+"/metrics", nil); !strings.Contains(page, `ebb_twin_held{reason="spinning"} 1`) {
 		t.Error("the metrics do not give the reason")
 	}
+	awaitStatus(t, transport.Config{}, []string{p.pilot.Server}, "the leader to give it", func(s *pb.ClusterStatus) bool {
+		return strings.Contains(s.String(), "OMP_WAIT_POLICY")
+	})
 }
 
 // The kernel can leave a process so, if it was being forked while the copy was frozen and thawed.
@@ -328,6 +336,31 @@ func TestACopyThatSharesAPortWithBaselineIsEnded(t *testing.T) {
 	if status := p.sidecar.wait(); status == 0 || !strings.Contains(p.sidecar.stderr.String()+p.sidecar.stdout.String(), "ports of its own") {
 		t.Errorf("exit status %d: %s", status, p.sidecar.stderr.String())
 	}
+}
+
+func TestACopyThatSharesAPortWithBaselineOnlyLaterIsEnded(t *testing.T) {
+	p := startBaseline(t)
+	own, trigger := freeAddr(), p.hang
+	script := fmt.Sprintf(`%s=%s "$0" & until [ -e %s ]; do sleep 0.1; done; %[1]s=%[4]s "$0"`, asModel, own, trigger, p.baselineAddr)
+	sidecar := spawnEbb(t, "twin", "--pool", "model", "--beside", strconv.Itoa(p.baseline.cmd.Process.Pid), "--backend", "http://"+own, "--relay", p.pilot.Relay, "--http", freeAddr(),
+		"--", "sh", "-c", script, p.program)
+	awaitMore(t, "enhanced replies", &startService(t, transport.Config{}, callOverHTTP, p.pilot.Relay).enhanced, 100)
+	must(0, os.WriteFile(trigger, nil, 0o600))
+	if status := sidecar.wait(); status == 0 || !strings.Contains(sidecar.stderr.String(), "ports of its own") {
+		t.Errorf("exit status %d: %s", status, sidecar.stderr.String())
+	}
+}
+
+func TestACopyThatHangsWithNoCallIsReplaced(t *testing.T) {
+	p := startBaseline(t)
+	p.startTwin("", "--health", "/", "--timeout", "1s")
+	eventually(t, "the copy to be ready", func() bool {
+		code, _ := fetch(http.DefaultClient, http.MethodGet, p.addrs.HTTP+"/readyz", nil)
+		return code == http.StatusOK
+	})
+	old := p.copyPID()
+	must(0, os.WriteFile(p.hang, nil, 0o600))
+	p.awaitState("the copy to end", old, "gone")
 }
 
 func TestATwinRefusesWhatCannotWork(t *testing.T) {

@@ -13,8 +13,6 @@ const (
 	waitShare, slowShare = 0.02, 0.02
 	// The promise is about requests. Where they take longer than this host's slowest calls, the shares are that many times more, up to mostLeeway.
 	mostLeeway = 5
-	// Jobs are given about windowShare of their requests' p99.
-	windowShare = 0.67
 	// Baseline counts as busy for at least one part in leastBusy of a core, or the waits of an idle one's housekeeping would add up.
 	leastBusy = 10
 
@@ -51,6 +49,30 @@ type Spells struct {
 	Span time.Duration
 	// Baseline is that copy's core-time, and Waited how long its threads waited for a core.
 	Baseline, Waited time.Duration
+}
+
+func (s *Spells) add(other Spells, weight float64) {
+	part := func(d time.Duration) time.Duration { return time.Duration(weight * float64(d)) }
+	*s = Spells{s.Span + part(other.Span), s.Baseline + part(other.Baseline), s.Waited + part(other.Waited)}
+}
+
+// times is how long a thread has run, and waited for a core.
+type times struct{ ran, waited time.Duration }
+
+// workersWaits leaves out the threads that ran far less than the busiest. No call waits when Go's
+// monitor thread does, for one, and on one core it waits behind its own process for most of the time.
+func workersWaits(threads []times) (sum time.Duration) {
+	const farLess = 5
+	var most time.Duration
+	for _, t := range threads {
+		most = max(most, t.ran)
+	}
+	for _, t := range threads {
+		if t.ran >= most/farLess {
+			sum += t.waited
+		}
+	}
+	return sum
 }
 
 // guard finds out by experiment how well the kernel protects baseline, and makes extra work rest where it does not.
@@ -117,7 +139,7 @@ func (g *guard) spellEnds() mono.Time { return g.since.Add(g.length) }
 // endSpell takes what baseline did in the spell, and how long its slowest calls take here. It tosses the coin for the next.
 func (g *guard) endSpell(now mono.Time, ran, waited, tail time.Duration) {
 	if g.offChance > 0 {
-		g.judge(now, Spells{now.Sub(g.since), ran, waited}, min(max(float64(g.window)/windowShare/float64(max(tail, 1)), 1), mostLeeway))
+		g.judge(now, Spells{now.Sub(g.since), ran, waited}, min(max(float64(g.window)/float64(max(tail, 1)), 1), mostLeeway))
 	}
 	g.ease(now)
 	next, suspect := toss{length: usualSpell}, g.excess > g.slack()
@@ -138,15 +160,16 @@ func (g *guard) endSpell(now mono.Time, ran, waited, tail time.Duration) {
 func (g *guard) slack() time.Duration { return suspectWaits * time.Duration(g.cores) }
 
 func (g *guard) judge(now mono.Time, s Spells, leeway float64) {
-	seconds, waited, sum := s.Span.Seconds(), s.Waited.Seconds(), &g.with
+	seconds, waited := s.Span.Seconds(), s.Waited.Seconds()
 	allowed := leeway * max(g.slow.level, 1.0/leastBusy) * seconds
 	if g.off {
-		allowed, sum = 0, &g.without
+		allowed = 0
+		g.without.add(s, 1)
 		g.calm += (waited/seconds - g.calm) / calmSpells
 	} else {
+		g.with.add(s, g.offChance/(1-g.offChance))
 		g.excess = min(max(g.excess+time.Duration((waited-waitShare*allowed-2*g.calm*seconds)*1e9), 0), 3*g.slack()/2)
 	}
-	*sum = Spells{sum.Span + s.Span, sum.Baseline + s.Baseline, sum.Waited + s.Waited}
 	g.waits.settle(g.toss, seconds, waited-waitShare*allowed)
 	g.slow.settle(g.toss, seconds, s.Baseline.Seconds()-slowShare*allowed)
 	switch {
