@@ -90,6 +90,9 @@ These are single runs on a quiet 32-core machine, at cca9e483.
 | `ebb lab run practice/busy-vms --duration 56 --pairs 1`, with one control for both | Latency broken; harvest 0.36 with that ignored. The machine itself lost time in this run, so the break may not be Ebb's. | Latency held; harvest **0.27**, against a target of 0.48 and 0.5 to 0.6 simulated |
 | `ebb demo` | | Every promise held, and 32% of replies were enhanced |
 
+Three outside cases of old bugs held on real processes: a plan under a CPU limit of a quarter of a core, a cutoff that feeds on its own holds, and harm to another service. That last was cut in 10 to 15 s, against a target of 6.
+Two cases of cuts that outlive a move or a leader wait for the leader's `limited` state, which is gone, so they test nothing now.
+
 The cause of the 0.27 is not known. No cut was listed. In a smaller run with the trial's state printed, the start was whole in 8 s, and then a test of stolen time kept two thirds of the next 10 s off.
 
 ## What the slices cost
