@@ -35,3 +35,18 @@ Not measured: real processes, plans that compete for a pool, plans of several st
 - **Gains that could not be negative.** A split on one full replica lost 7 to 9 points where explain said 0.
 - **Charging every part its fixed cost.** A plan that already splits has that in its learned cost, so a finer split was said to lose 12 points and lost 3.
 - **An infinite pool.** The gaps between arrivals overflowed the precision of the cutoffs, so all was "full".
+
+## What a second tester found
+
+That tester, also a model, gave each of four endpoints its own plan, on real processes. One run before and one after:
+
+| Plan | Before | After |
+|---|---|---|
+| On a full pool | Callers exclude 42% | The pool is full, 68% |
+| No gate | Callers exclude 89% | No live gate, 100% |
+| Healthy | Callers exclude 78% | Held out, 15% |
+| Sleeps 150 ms, with a cutoff of 56 | Callers exclude 89%. It costs 74 ms, and a cutoff of 93 ms would gain 3 points | Too slow, 85%. It costs at least 47 ms, and no gain is forecast |
+
+- **Other endpoints.** Their requests now count for no cause. Within an endpoint, requests that are not offered the plan rank by what they would gain, which is nothing while the offered ones get nothing. The sample decides which endpoints offer a plan, so one that is too rare to be sampled is missed.
+- **Calls that are cut off.** The 74 ms was no measurement, and not even a bound: `cost.Whole` guesses it from the time at which a call was cut off. Prices keep that guess. Once most calls are cut off, explain shows the time that they ran. We rejected a forecast of "at most", since at that cost every request fits.
+- **Starts and tests.** Explain guessed that a start ended 10 s after the fleet's, and called all else "a moment ago". Cells report neither starts nor tests, so the leader now follows each plan's throttled share: a hold that began in the start is the start until it ends, and a later one is a test. A new cell's start therefore reads as a test. To have cells say which it is would need a field in every client's report, and was not built.

@@ -175,3 +175,28 @@ func TestExplainSaysWhyATwinHoldsBack(t *testing.T) {
 		})
 	}
 }
+
+// The plan is declared at 5 ms and takes 150, so no call of it ever ends.
+func TestACostFromCallsThatWereCutOffIsALowerBound(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		e := shortOf{150 * time.Millisecond, 50, 0, 1}.start(t)
+		g, err := gate.New(gate.Config{Pool: "model", NoInterceptors: true, Slots: 8, Relays: []string{e.server.RelayAddr()}, Logger: silent})
+		fatalOnError(t)(nil, err)
+		defer g.Close()
+		g.HandleOpaque(costly{heeds: true}.handle)
+		fatalOnError(t)(e.op.Apply(t.Context(), admin.Author{}, []byte(shortOf{perSize: 5 * time.Millisecond}.config("20ms"))))
+		time.Sleep(40 * time.Second)
+		why, err := e.op.Explain(t.Context(), "better")
+		fatalOnError(t)(nil, err)
+		status, err := e.op.Status(t.Context())
+		fatalOnError(t)(nil, err)
+		words := fmt.Sprintln(strings.Join(statusview.Verdict(why), "\n"), statusview.WhatIfs(why).Rows, statusview.Constraints(why).Rows, statusview.Costs(status, "better").Rows)
+		t.Log(words)
+		if why.Constraints[0].Kind != "cutoff" || !strings.Contains(words, "It costs at least") || !strings.Contains(words, "ms x size at least") {
+			t.Error("the cost is not shown as a lower bound")
+		}
+		if slices.ContainsFunc(why.GetShortfall().GetWhatIfs(), func(w *pb.WhatIf) bool { return w.Gain > 0.01 }) {
+			t.Error("a gain is promised")
+		}
+	})
+}

@@ -18,14 +18,16 @@ const (
 // countedTexts are the causes whose shares clients have counted. The others are worked out from a sample, at the latest prices.
 var countedTexts = []string{refusedText, limitedText, restingText, shardText, lateText, tooOldText, cappedText, storeBusyText}
 
+// mostStretch is the factor by which a share of the sample may be off.
+const mostStretch = 1.1
+
 // balance makes the causes add up to the share of requests that missed the plan. The counted ones stand, if they fit.
 // The others are scaled, but up only as far as a sample may be off. What is then left has a row of its own.
-func balance(shares map[cause]float64, missed float64) {
-	const mostStretch = 1.1
+func balance(shares map[cause]float64, missed, least float64) {
 	isCounted := func(c cause) bool { return slices.Contains(countedTexts, c.text) }
 	sums := map[bool]float64{}
 	for c, share := range shares {
-		if share < leastShown {
+		if share < least {
 			delete(shares, c)
 		} else {
 			sums[isCounted(c)] += share

@@ -23,6 +23,7 @@ type stageCost struct {
 	doubt      float64
 	// parts is the most that it has lately been split into.
 	parts float64
+	ends  callEnds
 }
 
 func (c *stageCost) perUnit() float64 { return c.measured * (1 - c.doubt) }
@@ -37,6 +38,7 @@ func (c *stageCost) add(elapsed time.Duration, w *measuredWork) {
 	} else { // Gates and relays of 0.5 send no samples.
 		c.measured = w.seconds/w.units + (c.perUnit()-w.seconds/w.units)*fade(elapsed, costMemory)
 	}
+	c.ends.add(elapsed, w)
 	c.unmeasured, c.doubt, c.parts = 0, 0, max(float64(w.parts), c.parts*fade(elapsed, 10*time.Minute))
 }
 
@@ -66,7 +68,7 @@ func (p *plan) charged() (sum cost.Curve) {
 
 func (p *plan) stageStatus(j int) *pb.StageStatus {
 	stage, c := p.Stages[j], &p.costs[j]
-	s := &pb.StageStatus{Name: stage.Name, Pool: stage.Pool, DeclaredMs: millis(stage.Cost), LearnedMs: p.costMs(j)}
+	s := &pb.StageStatus{Name: stage.Name, Pool: stage.Pool, DeclaredMs: millis(stage.Cost), LearnedMs: p.costMs(j), LeastMs: rough(1e3 * c.least())}
 	if c.bySize.Known() {
 		toMs, usual := 1e3*(1-c.doubt), c.bySize.UsualSize()
 		fixed, perUnit := c.bySize.Line()

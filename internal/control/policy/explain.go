@@ -50,7 +50,7 @@ const (
 	heldBackText = "Pool %s is mostly idle, but its gates hold back: their handlers may not yield, make much garbage or fail, or their hosts may be short of CPU or quota."
 	heldOutText  = "These are held out, to measure the plan's value."
 	outbidText   = "These are better off with %s."
-	growingText  = "Plan %s grows only as fast as it is shown not to slow baseline."
+	growingText  = "Plan %s is starting, and grows only as fast as it is shown not to slow baseline."
 	rampingText  = "Some clients want %s far more often than the prices foresaw, and hold back until those catch up."
 )
 
@@ -73,26 +73,37 @@ func (b *Brain) Explain(_ mono.Time, name string) (*pb.Explanation, error) {
 	recent := b.traffic.recent()
 	shares := map[cause]float64{}
 	var zones []*pb.ZoneExplanation
+	meant := audience{share: 1}
 	if c, ok := b.blanketCause(p); ok {
 		if shares[c] = 1; c.kind != "traffic" {
 			recent = &recentEndings{} // They are from before it.
 		}
 	} else {
-		zones = b.explainZones(name, b.sampleCauses(p), shares)
-		unchosenCauses(name, recent, shares)
+		meant = b.audienceOf(p)
+		zones = b.explainOwnZones(name, b.sampleCauses(p, meant), shares)
+		unchosenCauses(name, recent, meant, shares)
 		b.endingCauses(b.plans[p], recent, shares)
 	}
 	e := &pb.Explanation{Plan: name, Coverage: recent.share(name, choose.Enhanced), Zones: zones}
-	balance(shares, 1-e.Coverage)
+	balance(shares, 1-e.Coverage, meant.leastShown())
+	if e.Elsewhere = shares[elsewhere]; e.Elsewhere > 0 {
+		e.Endpoints = meant.names()
+	}
+	delete(shares, elsewhere)
 	b.blameTwins(b.plans[p], shares)
-	e.Shortfall = b.shortfall(p, recent, shares)
+	e.Shortfall = b.shortfall(p, recent, meant, shares)
 	for c, share := range shares {
-		if share >= leastShown {
-			e.Constraints = append(e.Constraints, c.constraint(share))
+		if share < meant.leastShown() {
+			continue
 		}
+		row := c.constraint(share)
+		if c == b.plans[p].holdCause() {
+			row = b.plans[p].describeHold(row)
+		}
+		e.Constraints = append(e.Constraints, row)
 	}
 	slices.SortFunc(e.Constraints, func(a, b *pb.Constraint) int {
-		return cmp.Or(cmp.Compare(b.Share, a.Share), cmp.Compare(a.Detail, b.Detail))
+		return cmp.Or(cmp.Compare(weight(b, e), weight(a, e)), cmp.Compare(a.Detail, b.Detail))
 	})
 	return e, nil
 }
@@ -109,9 +120,9 @@ func closedShare(shares map[cause]float64) (closed float64) {
 
 // unchosenCauses adds the requests for which clients chose no plan, on grounds that the leader's prices
 // do not show. They may be another service's, so they count only as far as this plan misses requests that prices give it.
-func unchosenCauses(plan string, recent *recentEndings, shares map[cause]float64) {
+func unchosenCauses(plan string, recent *recentEndings, meant audience, shares map[cause]float64) {
 	unchosen := map[cause]float64{
-		{"gates", plan, noHostText}: max(recent.share("", choose.NoCapacity)-closedShare(shares), 0),
+		{"gates", plan, noHostText}: max(recent.share("", choose.NoCapacity)-closedShare(shares)-mostStretch*meant.closedElsewhere, 0),
 		{"lease", "", "These clients hold no lease, or one that is about to end."}:                                                        recent.share("", choose.NoLease),
 		{"caller", "", "These clients have extra work switched off."}:                                                                     recent.share("", choose.Off),
 		{"ramping", "", "These clients are phasing extra work in under a new lease."}:                                                     recent.share("", choose.Ramping),
@@ -238,13 +249,17 @@ func (b *Brain) blanketCause(p int) (cause, bool) {
 
 // sampleCauses returns what prices keep requests from the plan for, in shares of all requests and by zone.
 // The cause with no kind stands for those that get it.
-func (b *Brain) sampleCauses(p int) map[string]map[cause]float64 {
+func (b *Brain) sampleCauses(p int, meant audience) map[string]map[cause]float64 {
 	plan, byZone := b.plans[p], map[string]map[cause]float64{}
 	for v := range b.market.For(p).Verdicts(p) {
 		if byZone[v.Zone] == nil {
 			byZone[v.Zone] = map[cause]float64{}
 		}
 		shares, share, segment := byZone[v.Zone], v.Share, v.Terms
+		if !meant.has(v.Endpoint) {
+			shares[elsewhere] += share
+			continue
+		}
 		c, kept := b.causeFor(v, p)
 		shares[c] += share * kept
 		share *= 1 - kept
@@ -281,7 +296,7 @@ func (b *Brain) causeFor(v *market.Verdict, p int) (cause, float64) {
 	case v.Weighed == choose.NoCutoff:
 		return cause{"cutoff", v.Endpoint, noCutoffText}, 1
 	case !v.Has(name):
-		return cause{"caller", name, "Callers exclude these requests, or do not offer %s for them."}, 1
+		return cause{"caller", name, notOfferedText}, 1
 	case !v.Eligible:
 		return cause{"users", name, "These users are outside the share that %s is on for."}, 1
 	case segment.Plans[p].Ceiling == 0:

@@ -17,6 +17,9 @@ var (
 		noHostText:   checkHosts,
 		heldBackText: "Make the handlers call gate.Yield and allocate less, or give their hosts more CPU.",
 		poolCutText:  "If it lasts, make the handlers call gate.Yield more often, or keep more of a proxy's slots free.",
+		growingText:  "Wait: a start usually takes 10 to 20 s.",
+		testingText:  "Wait: the test ends by itself. The plan then returns, or `ebb status` lists a cut with its evidence.",
+		routineText:  "None is needed: that takes about 1% of the time, and more after a hint of harm.",
 		outbidText:   "None is needed: the other plan is worth more to these.",
 		heldOutText:  "None is needed: the share falls as the plan's value becomes known.",
 	}

@@ -15,13 +15,15 @@ const (
 	tooSlowText = "Plan %s takes too long to finish by the cutoff, even on an idle host."
 	// A replay that accounts for this much of the shortfall is taken to account for all.
 	nearlyAll = 0.7
+	// noGain is a share of the requests that want a plan.
+	noGain = 0.01
 )
 
 // shortTexts are the causes that may stand for too little room or for too little time. Neither prices nor clients can tell which.
 var shortTexts = []string{refusedText, lateText, unlikelyText, fullText}
 
 // shortfall sorts those causes into "full" and "too slow", as far as a replay accounts for them, and says what would help.
-func (b *Brain) shortfall(i int, recent *recentEndings, shares map[cause]float64) *pb.Shortfall {
+func (b *Brain) shortfall(i int, recent *recentEndings, meant audience, shares map[cause]float64) *pb.Shortfall {
 	p := b.plans[i]
 	var short float64
 	for c, share := range shares {
@@ -31,11 +33,11 @@ func (b *Brain) shortfall(i int, recent *recentEndings, shares map[cause]float64
 	}
 	got := recent.share(p.Name, choose.Enhanced) + recent.share(p.Name, choose.Dark)
 	on, with := b.tightestPool(p, shares)
-	if short < leastShown || on == nil || p.Mode < pb.PlanMode_PLAN_MODE_DARK {
+	if short < meant.leastShown() || on == nil || p.Mode < pb.PlanMode_PLAN_MODE_DARK {
 		return nil
 	}
 	wanted := got + short
-	wants := b.wants(i, on, wanted*b.traffic.rate())
+	wants := b.wants(i, on, meant, wanted*b.traffic.rate())
 	if len(wants) == 0 {
 		return nil
 	}
@@ -62,8 +64,12 @@ func (b *Brain) shortfall(i int, recent *recentEndings, shares map[cause]float64
 		{Kind: "cutoff", Gain: wanted * found.LongerCutoff, Change: fmt.Sprintf("a cutoff of %.1f ms, which may need allow_slower_p99", millis(found.Longer))},
 	}
 	slices.SortStableFunc(whatIfs, func(x, y *pb.WhatIf) int { return cmp.Compare(y.Gain, x.Gain) })
+	known, bound := p.measuredPart()
+	if bound { // A dearer plan would gain less, so all that can be said is what does not help.
+		whatIfs = slices.DeleteFunc(whatIfs, func(w *pb.WhatIf) bool { return w.Kind != "replicas" || w.Gain > noGain*wanted })
+	}
 	return &pb.Shortfall{
-		CostMs: found.CostMs, HighCostMs: found.HighCostMs, CutoffMs: millis(found.Allowed), Parts: uint32(room.Parts),
+		CostMs: known * found.CostMs, HighCostMs: known * found.HighCostMs, AtLeast: bound, CutoffMs: millis(found.Allowed), Parts: uint32(room.Parts),
 		Pool: on.Name, SpareCores: on.spareCores(), Use: min(ratio(on.extraCores(), on.spareCores()), 1), WhatIfs: whatIfs,
 	}
 }
@@ -94,11 +100,11 @@ func (b *Brain) tightestPool(p *plan, shares map[cause]float64) (tightest *pool,
 }
 
 // wants samples the requests that win the i'th plan, or would with room and time. They are so many a second in all.
-func (b *Brain) wants(i int, on *pool, rate float64) (all []advice.Want) {
+func (b *Brain) wants(i int, on *pool, meant audience, rate float64) (all []advice.Want) {
 	p := b.plans[i]
 	var sum float64
 	for v := range b.market.Verdicts(i) {
-		if c, _ := b.causeFor(v, i); c.kind != "" && !slices.Contains(shortTexts, c.text) {
+		if c, _ := b.causeFor(v, i); !meant.has(v.Endpoint) || c.kind != "" && !slices.Contains(shortTexts, c.text) {
 			continue
 		}
 		w := advice.Want{Rate: v.Share, Value: v.Value, Allowed: v.Allowed, Deadline: v.Deadline}

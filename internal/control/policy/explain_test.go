@@ -78,3 +78,59 @@ func TestStatusSaysWhereAPlanIsWithdrawn(t *testing.T) {
 		}
 	}
 }
+
+// Each plan has an endpoint of its own, with a small share of the requests.
+func TestOtherEndpointsRequestsAreNoCause(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, `
+pools: {a: {kind: opportunistic}, b: {kind: opportunistic}, c: {kind: opportunistic}}
+plans: {full: {uses: {a: 20ms}, mode: live}, nogate: {uses: {c: 1ms}, mode: live}, fine: {uses: {b: 1ms}, mode: live}, rare: {uses: {c: 1ms}, mode: live}}`)
+	w.setGates(Gate{Pool: "a", Cores: 1}, Gate{Pool: "b", Cores: 16})
+	w.rate, w.hints = 600, nil
+	w.route = func(in *choose.Input) {
+		own := []string{"full", "nogate", "fine", "rare"}[w.random.IntN(4)]
+		offered := own != "rare" || w.random.IntN(4) == 0
+		in.Endpoint, in.Has = "of-"+own, func(plan string) bool { return plan == own && offered }
+	}
+	w.run(20 * time.Second)
+	for plan, words := range map[string]string{"full": "Pool a is full", "nogate": "100% of requests: Pool c has no live gate", "fine": "None is needed", "rare": "Pool c has no live gate"} {
+		why := w.explain(plan)
+		said := strings.Join(statusview.Verdict(why), "\n")
+		if !strings.Contains(said, words) || !strings.Contains(said, `["of-`+plan+`"]`) || plan != "rare" && strings.Contains(fmt.Sprint(why), "Callers") || strings.Contains(fmt.Sprint(why), "No host") {
+			t.Errorf("explain says\n%s\n%v", said, why.Constraints)
+		}
+		w.within("the other endpoints' share", why.Elsewhere, 0.68, 0.82)
+	}
+}
+
+// A cell tells the leader of neither its start nor its tests. Its clients only report requests as throttled.
+func TestAStartAndATestAreNamedForAsLongAsTheyLast(t *testing.T) {
+	t.Parallel()
+	w := growing(t)
+	w.rate = 200
+	says := func(tone statusview.Tone, words ...string) {
+		t.Helper()
+		notes := statusview.New(&pb.ClusterStatus{Controls: &pb.Controls{Limit: 1}, Policy: w.brain.Status(w.now)}).Notes
+		said := strings.Join(statusview.Verdict(w.explain("big")), "\n")
+		for _, each := range words {
+			if !strings.Contains(said, each) || !strings.Contains(fmt.Sprint(notes), each) {
+				t.Errorf("%q is missing. Explain says\n%s\nand status %v", each, said, notes)
+			}
+		}
+		if notes[0].Tone != tone || len(words) == 0 && strings.Contains(fmt.Sprint(notes), "held back") {
+			t.Errorf("status says %v", notes)
+		}
+	}
+	whole, held := w.ending, w.endsAs(choose.Throttled, 0.98)
+	w.ending = held
+	w.run(10 * time.Second)
+	says(statusview.Good, "big is starting", "a start usually takes")
+	w.run(35 * time.Second)
+	says(statusview.Warn, "big is starting", "longer than usual")
+	w.ending = whole
+	w.run(30 * time.Second)
+	says(statusview.Good)
+	w.ending = held
+	w.run(10 * time.Second)
+	says(statusview.Good, "Ebb is testing", "the test ends by itself")
+}

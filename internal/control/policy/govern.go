@@ -2,12 +2,10 @@ package policy
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/spelling"
-	"github.com/lanternfeed/ebb/internal/client/choose"
 	"github.com/lanternfeed/ebb/internal/control/governor"
 	"github.com/lanternfeed/ebb/internal/control/trial"
 	"github.com/lanternfeed/ebb/internal/harm"
@@ -117,33 +115,3 @@ func (b *Brain) cuts() []*pb.CutStatus {
 	own := append(b.fleetCuts(), b.trial.Convicted()...)
 	return append(own, slices.CompactFunc(local, func(x, y *pb.CutStatus) bool { return byScope(x, y) == 0 })...)
 }
-
-// cutCauses adds the requests that clients kept from a plan for its cuts to those that its toll did, and says why.
-func (b *Brain) cutCauses(p *plan, recent *recentEndings, shares map[cause]float64) {
-	throttled := recent.share(p.Name, choose.Throttled)
-	why := cause{"guard", p.Name, "The governor held %s back a moment ago, to test whether it harmed baseline."}
-	if cuts := slices.DeleteFunc(b.cuts(), func(c *pb.CutStatus) bool { return c.Plan != p.Name }); len(cuts) > 0 {
-		if why.text = "The governor holds %s back " + governor.Describe(cuts[0]); len(cuts) > 1 {
-			why.text += fmt.Sprintf(" `ebb status` lists all %d of its cuts.", len(cuts))
-		}
-		shares[why] = alsoCut(shares, ratio(throttled, recent.chose(p.Name)))
-	} else if p.startsFor > 0 {
-		why = cause{"ramping", p.Name, growingText}
-	}
-	shares[why] += shares[tollCause(p.Name)] + throttled
-	delete(shares, tollCause(p.Name))
-}
-
-// alsoCut takes from a full pool's share those requests that a cut would have kept out anyway. Prices know nothing of
-// a trial's cuts or a cell's, so a pool may be priced as full though it is not.
-func alsoCut(shares map[cause]float64, part float64) (taken float64) {
-	for c, share := range shares {
-		if c.text == fullText {
-			taken, shares[c] = taken+share*part, share*(1-part)
-		}
-	}
-	return taken
-}
-
-// tollCause stands for the requests that a cut's toll keeps out, until cutCauses says why.
-func tollCause(plan string) cause { return cause{kind: "guard", name: plan} }

@@ -28,6 +28,7 @@ type plan struct {
 	inVain float64
 	// startsFor is how much longer its throttled requests are put down to its start.
 	startsFor time.Duration
+	hold      hold
 	// offered is the requests a second that could have it.
 	offered float64
 	crest   crest // of offered

@@ -106,7 +106,7 @@ func (b *Brain) planStatus(i int, recent *recentEndings) *pb.PlanStatus {
 	s := &pb.PlanStatus{
 		Name: p.Name, Version: p.Version, Mode: p.Mode, Users: p.Users,
 		CpuHours: p.total.used / 3600, WastedCpuHours: p.total.wasted() / 3600, Cost: p.money, EnhancedReplies: p.enhancedReplies(),
-		Troubles: b.traffic.troubles.of(p.Name, recent.requests),
+		Troubles: b.traffic.troubles.of(p.Name, recent.requests), Hold: p.holdStatus(recent),
 	}
 	withdrawn, _ := b.values.withdrawn.list([]*plan{p})
 	for _, w := range withdrawn {

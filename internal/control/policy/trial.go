@@ -48,6 +48,7 @@ func (b *Brain) noteStart(p *plan, elapsed time.Duration, r *pb.ClientReport) {
 		p.inVain += all
 	}
 	b.trial.SetIdle(p.Name, p.inVain >= idleAttempts)
+	b.learnHold(p, elapsed, r)
 }
 
 // noteLevels brings the accounts up to date. A level that the trial has dropped for want of requests is dropped too.

@@ -17,6 +17,9 @@ func Costs(s *pb.ClusterStatus, plan string) Table {
 			if st.GetSpread() > 0 {
 				learned, spread = amount(st.GetFixedMs())+" ms + "+amount(st.GetPerSizeMs())+" ms x size", Percent(st.GetSpread())
 			}
+			if st.GetLeastMs() > 0 {
+				learned, spread = "at least "+amount(st.GetLeastMs())+" ms x size", unknown
+			}
 			t.add(st.GetName(), st.GetPool(), amount(st.GetDeclaredMs())+" ms x size", learned, spread)
 		}
 	}

@@ -20,3 +20,20 @@ func cuts(p *pb.PolicyStatus) (notes []Note) {
 	}
 	return notes
 }
+
+// holds says which plans are held back with no cut, for their start or for a test.
+func holds(p *pb.PolicyStatus) (notes []Note) {
+	for _, plan := range p.GetPlans() {
+		if h := plan.GetHold(); h != nil {
+			note := Note{Idle, Printable(h.GetWhy().GetDetail() + " " + h.GetWhy().GetRemedy())}
+			if h.GetOverdue() {
+				note.Tone = Warn
+			}
+			notes = append(notes, note)
+		}
+	}
+	if more := len(notes) - cutsShown; more > 0 {
+		notes = append(notes[:cutsShown], Note{Warn, fmt.Sprintf("`ebb status --json` lists %d more plans that are held back.", more)})
+	}
+	return notes
+}

@@ -88,6 +88,7 @@ func warnings(s *pb.ClusterStatus) (notes []Note) {
 	notes = append(notes, refusals(s.GetPolicy())...)
 	notes = append(notes, scopes(s)...)
 	notes = append(notes, cuts(s.GetPolicy())...)
+	notes = append(notes, holds(s.GetPolicy())...)
 	for _, r := range s.GetPolicy().GetResources() {
 		if r.GetGates() == 0 && r.GetShard() == "" && !r.GetLocal() {
 			notes = append(notes, Note{Idle, fmt.Sprintf("The pool %s has no usable gate, so plans that need it are not run.", resourceName(r))})

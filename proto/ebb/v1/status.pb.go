@@ -946,6 +946,8 @@ type PlanStatus struct {
 	EnhancedReplies *uint64 `protobuf:"varint,14,opt,name=enhanced_replies,json=enhancedReplies,proto3,oneof" json:"enhanced_replies,omitempty"`
 	// The segments that it is kept from, because it was measured to make outcomes worse.
 	WithdrawnFrom []string `protobuf:"bytes,15,rep,name=withdrawn_from,json=withdrawnFrom,proto3" json:"withdrawn_from,omitempty"`
+	// Present while its start or a test holds it back notably, and it has no cut.
+	Hold          *HoldStatus `protobuf:"bytes,16,opt,name=hold,proto3" json:"hold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1085,6 +1087,67 @@ func (x *PlanStatus) GetWithdrawnFrom() []string {
 	return nil
 }
 
+func (x *PlanStatus) GetHold() *HoldStatus {
+	if x != nil {
+		return x.Hold
+	}
+	return nil
+}
+
+type HoldStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its kind is ramping for a start, and guard for a test.
+	Why *Constraint `protobuf:"bytes,1,opt,name=why,proto3" json:"why,omitempty"`
+	// It has lasted longer than usual.
+	Overdue       bool `protobuf:"varint,2,opt,name=overdue,proto3" json:"overdue,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HoldStatus) Reset() {
+	*x = HoldStatus{}
+	mi := &file_ebb_v1_status_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HoldStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HoldStatus) ProtoMessage() {}
+
+func (x *HoldStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_status_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HoldStatus.ProtoReflect.Descriptor instead.
+func (*HoldStatus) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *HoldStatus) GetWhy() *Constraint {
+	if x != nil {
+		return x.Why
+	}
+	return nil
+}
+
+func (x *HoldStatus) GetOverdue() bool {
+	if x != nil {
+		return x.Overdue
+	}
+	return false
+}
+
 // TroubleStatus is one cause for which a plan has lately failed, or not been sent.
 type TroubleStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1102,7 +1165,7 @@ type TroubleStatus struct {
 
 func (x *TroubleStatus) Reset() {
 	*x = TroubleStatus{}
-	mi := &file_ebb_v1_status_proto_msgTypes[10]
+	mi := &file_ebb_v1_status_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1114,7 +1177,7 @@ func (x *TroubleStatus) String() string {
 func (*TroubleStatus) ProtoMessage() {}
 
 func (x *TroubleStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[10]
+	mi := &file_ebb_v1_status_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1127,7 +1190,7 @@ func (x *TroubleStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TroubleStatus.ProtoReflect.Descriptor instead.
 func (*TroubleStatus) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{10}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TroubleStatus) GetCause() string {
@@ -1166,16 +1229,18 @@ type StageStatus struct {
 	DeclaredMs float64 `protobuf:"fixed64,3,opt,name=declared_ms,json=declaredMs,proto3" json:"declared_ms,omitempty"`
 	LearnedMs  float64 `protobuf:"fixed64,4,opt,name=learned_ms,json=learnedMs,proto3" json:"learned_ms,omitempty"`
 	// The line that fits requests' costs best, and the standard deviation of one size's cost as a share of it. All are 0 until the stage has run.
-	FixedMs       float64 `protobuf:"fixed64,5,opt,name=fixed_ms,json=fixedMs,proto3" json:"fixed_ms,omitempty"`
-	PerSizeMs     float64 `protobuf:"fixed64,6,opt,name=per_size_ms,json=perSizeMs,proto3" json:"per_size_ms,omitempty"`
-	Spread        float64 `protobuf:"fixed64,7,opt,name=spread,proto3" json:"spread,omitempty"`
+	FixedMs   float64 `protobuf:"fixed64,5,opt,name=fixed_ms,json=fixedMs,proto3" json:"fixed_ms,omitempty"`
+	PerSizeMs float64 `protobuf:"fixed64,6,opt,name=per_size_ms,json=perSizeMs,proto3" json:"per_size_ms,omitempty"`
+	Spread    float64 `protobuf:"fixed64,7,opt,name=spread,proto3" json:"spread,omitempty"`
+	// Set if most calls are cut off: how long they ran, per unit of size. The learned figures are then guesses.
+	LeastMs       float64 `protobuf:"fixed64,8,opt,name=least_ms,json=leastMs,proto3" json:"least_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StageStatus) Reset() {
 	*x = StageStatus{}
-	mi := &file_ebb_v1_status_proto_msgTypes[11]
+	mi := &file_ebb_v1_status_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1187,7 +1252,7 @@ func (x *StageStatus) String() string {
 func (*StageStatus) ProtoMessage() {}
 
 func (x *StageStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[11]
+	mi := &file_ebb_v1_status_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1200,7 +1265,7 @@ func (x *StageStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageStatus.ProtoReflect.Descriptor instead.
 func (*StageStatus) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{11}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StageStatus) GetName() string {
@@ -1252,6 +1317,13 @@ func (x *StageStatus) GetSpread() float64 {
 	return 0
 }
 
+func (x *StageStatus) GetLeastMs() float64 {
+	if x != nil {
+		return x.LeastMs
+	}
+	return 0
+}
+
 type SegmentStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1265,7 +1337,7 @@ type SegmentStatus struct {
 
 func (x *SegmentStatus) Reset() {
 	*x = SegmentStatus{}
-	mi := &file_ebb_v1_status_proto_msgTypes[12]
+	mi := &file_ebb_v1_status_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1277,7 +1349,7 @@ func (x *SegmentStatus) String() string {
 func (*SegmentStatus) ProtoMessage() {}
 
 func (x *SegmentStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[12]
+	mi := &file_ebb_v1_status_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1290,7 +1362,7 @@ func (x *SegmentStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentStatus.ProtoReflect.Descriptor instead.
 func (*SegmentStatus) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{12}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SegmentStatus) GetName() string {
@@ -1326,19 +1398,22 @@ type Explanation struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Plan     string                 `protobuf:"bytes,1,opt,name=plan,proto3" json:"plan,omitempty"`
 	Coverage float64                `protobuf:"fixed64,2,opt,name=coverage,proto3" json:"coverage,omitempty"`
-	// Largest share first.
+	// The main cause first, and then by share. Requests that are not offered the plan rank by what they would gain.
 	Constraints []*Constraint `protobuf:"bytes,3,rep,name=constraints,proto3" json:"constraints,omitempty"`
 	// Present if clients are in several zones.
 	Zones []*ZoneExplanation `protobuf:"bytes,50,rep,name=zones,proto3" json:"zones,omitempty"`
 	// Present if the plan runs on gates, and some requests lose it for want of room or time.
-	Shortfall     *Shortfall `protobuf:"bytes,4,opt,name=shortfall,proto3" json:"shortfall,omitempty"`
+	Shortfall *Shortfall `protobuf:"bytes,4,opt,name=shortfall,proto3" json:"shortfall,omitempty"`
+	// The share of requests whose endpoints never offer the plan, which no constraint counts. If it is not 0, endpoints has those that do.
+	Elsewhere     float64  `protobuf:"fixed64,5,opt,name=elsewhere,proto3" json:"elsewhere,omitempty"`
+	Endpoints     []string `protobuf:"bytes,6,rep,name=endpoints,proto3" json:"endpoints,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Explanation) Reset() {
 	*x = Explanation{}
-	mi := &file_ebb_v1_status_proto_msgTypes[13]
+	mi := &file_ebb_v1_status_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1350,7 +1425,7 @@ func (x *Explanation) String() string {
 func (*Explanation) ProtoMessage() {}
 
 func (x *Explanation) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[13]
+	mi := &file_ebb_v1_status_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1363,7 +1438,7 @@ func (x *Explanation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Explanation.ProtoReflect.Descriptor instead.
 func (*Explanation) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{13}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Explanation) GetPlan() string {
@@ -1401,6 +1476,20 @@ func (x *Explanation) GetShortfall() *Shortfall {
 	return nil
 }
 
+func (x *Explanation) GetElsewhere() float64 {
+	if x != nil {
+		return x.Elsewhere
+	}
+	return 0
+}
+
+func (x *Explanation) GetEndpoints() []string {
+	if x != nil {
+		return x.Endpoints
+	}
+	return nil
+}
+
 // Shortfall sets a plan's cost against its time and its room. It rests on a replay of sampled requests.
 type Shortfall struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1415,14 +1504,16 @@ type Shortfall struct {
 	SpareCores float64 `protobuf:"fixed64,6,opt,name=spare_cores,json=spareCores,proto3" json:"spare_cores,omitempty"`
 	Use        float64 `protobuf:"fixed64,7,opt,name=use,proto3" json:"use,omitempty"`
 	// Largest gain first.
-	WhatIfs       []*WhatIf `protobuf:"bytes,8,rep,name=what_ifs,json=whatIfs,proto3" json:"what_ifs,omitempty"`
+	WhatIfs []*WhatIf `protobuf:"bytes,8,rep,name=what_ifs,json=whatIfs,proto3" json:"what_ifs,omitempty"`
+	// Most calls are cut off, so the costs are lower bounds, and no gain is forecast.
+	AtLeast       bool `protobuf:"varint,9,opt,name=at_least,json=atLeast,proto3" json:"at_least,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Shortfall) Reset() {
 	*x = Shortfall{}
-	mi := &file_ebb_v1_status_proto_msgTypes[14]
+	mi := &file_ebb_v1_status_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1434,7 +1525,7 @@ func (x *Shortfall) String() string {
 func (*Shortfall) ProtoMessage() {}
 
 func (x *Shortfall) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[14]
+	mi := &file_ebb_v1_status_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1447,7 +1538,7 @@ func (x *Shortfall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shortfall.ProtoReflect.Descriptor instead.
 func (*Shortfall) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{14}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Shortfall) GetCostMs() float64 {
@@ -1506,6 +1597,13 @@ func (x *Shortfall) GetWhatIfs() []*WhatIf {
 	return nil
 }
 
+func (x *Shortfall) GetAtLeast() bool {
+	if x != nil {
+		return x.AtLeast
+	}
+	return false
+}
+
 type WhatIf struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One of: replicas, cutoff, split.
@@ -1520,7 +1618,7 @@ type WhatIf struct {
 
 func (x *WhatIf) Reset() {
 	*x = WhatIf{}
-	mi := &file_ebb_v1_status_proto_msgTypes[15]
+	mi := &file_ebb_v1_status_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1532,7 +1630,7 @@ func (x *WhatIf) String() string {
 func (*WhatIf) ProtoMessage() {}
 
 func (x *WhatIf) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[15]
+	mi := &file_ebb_v1_status_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1545,7 +1643,7 @@ func (x *WhatIf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhatIf.ProtoReflect.Descriptor instead.
 func (*WhatIf) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{15}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WhatIf) GetKind() string {
@@ -1584,7 +1682,7 @@ type ZoneExplanation struct {
 
 func (x *ZoneExplanation) Reset() {
 	*x = ZoneExplanation{}
-	mi := &file_ebb_v1_status_proto_msgTypes[16]
+	mi := &file_ebb_v1_status_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1596,7 +1694,7 @@ func (x *ZoneExplanation) String() string {
 func (*ZoneExplanation) ProtoMessage() {}
 
 func (x *ZoneExplanation) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[16]
+	mi := &file_ebb_v1_status_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1609,7 +1707,7 @@ func (x *ZoneExplanation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ZoneExplanation.ProtoReflect.Descriptor instead.
 func (*ZoneExplanation) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{16}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ZoneExplanation) GetZone() string {
@@ -1666,7 +1764,7 @@ type Constraint struct {
 
 func (x *Constraint) Reset() {
 	*x = Constraint{}
-	mi := &file_ebb_v1_status_proto_msgTypes[17]
+	mi := &file_ebb_v1_status_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1678,7 +1776,7 @@ func (x *Constraint) String() string {
 func (*Constraint) ProtoMessage() {}
 
 func (x *Constraint) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[17]
+	mi := &file_ebb_v1_status_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1691,7 +1789,7 @@ func (x *Constraint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Constraint.ProtoReflect.Descriptor instead.
 func (*Constraint) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{17}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Constraint) GetKind() string {
@@ -1768,7 +1866,7 @@ type PolicyState struct {
 
 func (x *PolicyState) Reset() {
 	*x = PolicyState{}
-	mi := &file_ebb_v1_status_proto_msgTypes[18]
+	mi := &file_ebb_v1_status_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1780,7 +1878,7 @@ func (x *PolicyState) String() string {
 func (*PolicyState) ProtoMessage() {}
 
 func (x *PolicyState) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[18]
+	mi := &file_ebb_v1_status_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1793,7 +1891,7 @@ func (x *PolicyState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PolicyState.ProtoReflect.Descriptor instead.
 func (*PolicyState) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{18}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PolicyState) GetFormat() uint32 {
@@ -1946,7 +2044,7 @@ type Belongings struct {
 
 func (x *Belongings) Reset() {
 	*x = Belongings{}
-	mi := &file_ebb_v1_status_proto_msgTypes[19]
+	mi := &file_ebb_v1_status_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1958,7 +2056,7 @@ func (x *Belongings) String() string {
 func (*Belongings) ProtoMessage() {}
 
 func (x *Belongings) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[19]
+	mi := &file_ebb_v1_status_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1971,7 +2069,7 @@ func (x *Belongings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Belongings.ProtoReflect.Descriptor instead.
 func (*Belongings) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{19}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Belongings) GetPlans() []*SavedPlan {
@@ -2019,7 +2117,7 @@ type SavedService struct {
 
 func (x *SavedService) Reset() {
 	*x = SavedService{}
-	mi := &file_ebb_v1_status_proto_msgTypes[20]
+	mi := &file_ebb_v1_status_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2031,7 +2129,7 @@ func (x *SavedService) String() string {
 func (*SavedService) ProtoMessage() {}
 
 func (x *SavedService) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[20]
+	mi := &file_ebb_v1_status_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2044,7 +2142,7 @@ func (x *SavedService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedService.ProtoReflect.Descriptor instead.
 func (*SavedService) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{20}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SavedService) GetName() string {
@@ -2072,7 +2170,7 @@ type GrantVersion struct {
 
 func (x *GrantVersion) Reset() {
 	*x = GrantVersion{}
-	mi := &file_ebb_v1_status_proto_msgTypes[21]
+	mi := &file_ebb_v1_status_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2084,7 +2182,7 @@ func (x *GrantVersion) String() string {
 func (*GrantVersion) ProtoMessage() {}
 
 func (x *GrantVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[21]
+	mi := &file_ebb_v1_status_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2097,7 +2195,7 @@ func (x *GrantVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantVersion.ProtoReflect.Descriptor instead.
 func (*GrantVersion) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{21}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GrantVersion) GetEpoch() uint64 {
@@ -2130,7 +2228,7 @@ type SavedPool struct {
 
 func (x *SavedPool) Reset() {
 	*x = SavedPool{}
-	mi := &file_ebb_v1_status_proto_msgTypes[22]
+	mi := &file_ebb_v1_status_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2142,7 +2240,7 @@ func (x *SavedPool) String() string {
 func (*SavedPool) ProtoMessage() {}
 
 func (x *SavedPool) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[22]
+	mi := &file_ebb_v1_status_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2155,7 +2253,7 @@ func (x *SavedPool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedPool.ProtoReflect.Descriptor instead.
 func (*SavedPool) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{22}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SavedPool) GetName() string {
@@ -2204,7 +2302,7 @@ type SavedScope struct {
 
 func (x *SavedScope) Reset() {
 	*x = SavedScope{}
-	mi := &file_ebb_v1_status_proto_msgTypes[23]
+	mi := &file_ebb_v1_status_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2216,7 +2314,7 @@ func (x *SavedScope) String() string {
 func (*SavedScope) ProtoMessage() {}
 
 func (x *SavedScope) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[23]
+	mi := &file_ebb_v1_status_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2229,7 +2327,7 @@ func (x *SavedScope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedScope.ProtoReflect.Descriptor instead.
 func (*SavedScope) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{23}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SavedScope) GetCuts() []*SavedCut {
@@ -2259,7 +2357,7 @@ type SavedCell struct {
 
 func (x *SavedCell) Reset() {
 	*x = SavedCell{}
-	mi := &file_ebb_v1_status_proto_msgTypes[24]
+	mi := &file_ebb_v1_status_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2271,7 +2369,7 @@ func (x *SavedCell) String() string {
 func (*SavedCell) ProtoMessage() {}
 
 func (x *SavedCell) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[24]
+	mi := &file_ebb_v1_status_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2284,7 +2382,7 @@ func (x *SavedCell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedCell.ProtoReflect.Descriptor instead.
 func (*SavedCell) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{24}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SavedCell) GetName() string {
@@ -2331,7 +2429,7 @@ type SavedSignal struct {
 
 func (x *SavedSignal) Reset() {
 	*x = SavedSignal{}
-	mi := &file_ebb_v1_status_proto_msgTypes[25]
+	mi := &file_ebb_v1_status_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2343,7 +2441,7 @@ func (x *SavedSignal) String() string {
 func (*SavedSignal) ProtoMessage() {}
 
 func (x *SavedSignal) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[25]
+	mi := &file_ebb_v1_status_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2356,7 +2454,7 @@ func (x *SavedSignal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedSignal.ProtoReflect.Descriptor instead.
 func (*SavedSignal) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{25}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SavedSignal) GetEndpoint() string {
@@ -2416,7 +2514,7 @@ type SavedTail struct {
 
 func (x *SavedTail) Reset() {
 	*x = SavedTail{}
-	mi := &file_ebb_v1_status_proto_msgTypes[26]
+	mi := &file_ebb_v1_status_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2428,7 +2526,7 @@ func (x *SavedTail) String() string {
 func (*SavedTail) ProtoMessage() {}
 
 func (x *SavedTail) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[26]
+	mi := &file_ebb_v1_status_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2441,7 +2539,7 @@ func (x *SavedTail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedTail.ProtoReflect.Descriptor instead.
 func (*SavedTail) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{26}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SavedTail) GetEndpoint() string {
@@ -2509,7 +2607,7 @@ type SavedPlan struct {
 
 func (x *SavedPlan) Reset() {
 	*x = SavedPlan{}
-	mi := &file_ebb_v1_status_proto_msgTypes[27]
+	mi := &file_ebb_v1_status_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2521,7 +2619,7 @@ func (x *SavedPlan) String() string {
 func (*SavedPlan) ProtoMessage() {}
 
 func (x *SavedPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[27]
+	mi := &file_ebb_v1_status_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2534,7 +2632,7 @@ func (x *SavedPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedPlan.ProtoReflect.Descriptor instead.
 func (*SavedPlan) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{27}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SavedPlan) GetName() string {
@@ -2626,7 +2724,7 @@ type SavedPoolCost struct {
 
 func (x *SavedPoolCost) Reset() {
 	*x = SavedPoolCost{}
-	mi := &file_ebb_v1_status_proto_msgTypes[28]
+	mi := &file_ebb_v1_status_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2638,7 +2736,7 @@ func (x *SavedPoolCost) String() string {
 func (*SavedPoolCost) ProtoMessage() {}
 
 func (x *SavedPoolCost) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[28]
+	mi := &file_ebb_v1_status_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2651,7 +2749,7 @@ func (x *SavedPoolCost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedPoolCost.ProtoReflect.Descriptor instead.
 func (*SavedPoolCost) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{28}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SavedPoolCost) GetPool() string {
@@ -2693,7 +2791,7 @@ type PlanCost struct {
 
 func (x *PlanCost) Reset() {
 	*x = PlanCost{}
-	mi := &file_ebb_v1_status_proto_msgTypes[29]
+	mi := &file_ebb_v1_status_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2705,7 +2803,7 @@ func (x *PlanCost) String() string {
 func (*PlanCost) ProtoMessage() {}
 
 func (x *PlanCost) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[29]
+	mi := &file_ebb_v1_status_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2718,7 +2816,7 @@ func (x *PlanCost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanCost.ProtoReflect.Descriptor instead.
 func (*PlanCost) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{29}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *PlanCost) GetName() string {
@@ -2794,7 +2892,7 @@ type SavedWithdrawal struct {
 
 func (x *SavedWithdrawal) Reset() {
 	*x = SavedWithdrawal{}
-	mi := &file_ebb_v1_status_proto_msgTypes[30]
+	mi := &file_ebb_v1_status_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2806,7 +2904,7 @@ func (x *SavedWithdrawal) String() string {
 func (*SavedWithdrawal) ProtoMessage() {}
 
 func (x *SavedWithdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[30]
+	mi := &file_ebb_v1_status_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2819,7 +2917,7 @@ func (x *SavedWithdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedWithdrawal.ProtoReflect.Descriptor instead.
 func (*SavedWithdrawal) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{30}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SavedWithdrawal) GetSegment() string {
@@ -2877,7 +2975,7 @@ type BrokenGuardrail struct {
 
 func (x *BrokenGuardrail) Reset() {
 	*x = BrokenGuardrail{}
-	mi := &file_ebb_v1_status_proto_msgTypes[31]
+	mi := &file_ebb_v1_status_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2889,7 +2987,7 @@ func (x *BrokenGuardrail) String() string {
 func (*BrokenGuardrail) ProtoMessage() {}
 
 func (x *BrokenGuardrail) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[31]
+	mi := &file_ebb_v1_status_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2902,7 +3000,7 @@ func (x *BrokenGuardrail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BrokenGuardrail.ProtoReflect.Descriptor instead.
 func (*BrokenGuardrail) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{31}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *BrokenGuardrail) GetOutcome() string {
@@ -3027,7 +3125,7 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\x0evalue_per_hour\x18\x02 \x01(\x01R\fvaluePerHour\"4\n" +
 	"\n" +
 	"AdviceList\x12&\n" +
-	"\x06advice\x18\x01 \x03(\v2\x0e.ebb.v1.AdviceR\x06advice\"\xa2\x04\n" +
+	"\x06advice\x18\x01 \x03(\v2\x0e.ebb.v1.AdviceR\x06advice\"\xca\x04\n" +
 	"\n" +
 	"PlanStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -3045,14 +3143,19 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\bsegments\x18\f \x03(\v2\x15.ebb.v1.SegmentStatusR\bsegments\x121\n" +
 	"\btroubles\x18\r \x03(\v2\x15.ebb.v1.TroubleStatusR\btroubles\x12.\n" +
 	"\x10enhanced_replies\x18\x0e \x01(\x04H\x00R\x0fenhancedReplies\x88\x01\x01\x12%\n" +
-	"\x0ewithdrawn_from\x18\x0f \x03(\tR\rwithdrawnFromB\x13\n" +
-	"\x11_enhanced_replies\"p\n" +
+	"\x0ewithdrawn_from\x18\x0f \x03(\tR\rwithdrawnFrom\x12&\n" +
+	"\x04hold\x18\x10 \x01(\v2\x12.ebb.v1.HoldStatusR\x04holdB\x13\n" +
+	"\x11_enhanced_replies\"L\n" +
+	"\n" +
+	"HoldStatus\x12$\n" +
+	"\x03why\x18\x01 \x01(\v2\x12.ebb.v1.ConstraintR\x03why\x12\x18\n" +
+	"\aoverdue\x18\x02 \x01(\bR\aoverdue\"p\n" +
 	"\rTroubleStatus\x12\x14\n" +
 	"\x05cause\x18\x01 \x01(\tR\x05cause\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\tR\x04text\x12\x14\n" +
 	"\x05share\x18\x03 \x01(\x01R\x05share\x12\x1f\n" +
 	"\vof_attempts\x18\x04 \x01(\x01R\n" +
-	"ofAttempts\"\xc8\x01\n" +
+	"ofAttempts\"\xe3\x01\n" +
 	"\vStageStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04pool\x18\x02 \x01(\tR\x04pool\x12\x1f\n" +
@@ -3062,18 +3165,21 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"learned_ms\x18\x04 \x01(\x01R\tlearnedMs\x12\x19\n" +
 	"\bfixed_ms\x18\x05 \x01(\x01R\afixedMs\x12\x1e\n" +
 	"\vper_size_ms\x18\x06 \x01(\x01R\tperSizeMs\x12\x16\n" +
-	"\x06spread\x18\a \x01(\x01R\x06spread\"\x81\x01\n" +
+	"\x06spread\x18\a \x01(\x01R\x06spread\x12\x19\n" +
+	"\bleast_ms\x18\b \x01(\x01R\aleastMs\"\x81\x01\n" +
 	"\rSegmentStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\x01R\x06target\x12\x1a\n" +
 	"\bcoverage\x18\x03 \x01(\x01R\bcoverage\x12(\n" +
-	"\x05value\x18\x04 \x01(\v2\x12.ebb.v1.ValueTermsR\x05value\"\xd3\x01\n" +
+	"\x05value\x18\x04 \x01(\v2\x12.ebb.v1.ValueTermsR\x05value\"\x8f\x02\n" +
 	"\vExplanation\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\tR\x04plan\x12\x1a\n" +
 	"\bcoverage\x18\x02 \x01(\x01R\bcoverage\x124\n" +
 	"\vconstraints\x18\x03 \x03(\v2\x12.ebb.v1.ConstraintR\vconstraints\x12-\n" +
 	"\x05zones\x182 \x03(\v2\x17.ebb.v1.ZoneExplanationR\x05zones\x12/\n" +
-	"\tshortfall\x18\x04 \x01(\v2\x11.ebb.v1.ShortfallR\tshortfall\"\xeb\x01\n" +
+	"\tshortfall\x18\x04 \x01(\v2\x11.ebb.v1.ShortfallR\tshortfall\x12\x1c\n" +
+	"\telsewhere\x18\x05 \x01(\x01R\telsewhere\x12\x1c\n" +
+	"\tendpoints\x18\x06 \x03(\tR\tendpoints\"\x86\x02\n" +
 	"\tShortfall\x12\x17\n" +
 	"\acost_ms\x18\x01 \x01(\x01R\x06costMs\x12 \n" +
 	"\fhigh_cost_ms\x18\x02 \x01(\x01R\n" +
@@ -3084,7 +3190,8 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\vspare_cores\x18\x06 \x01(\x01R\n" +
 	"spareCores\x12\x10\n" +
 	"\x03use\x18\a \x01(\x01R\x03use\x12)\n" +
-	"\bwhat_ifs\x18\b \x03(\v2\x0e.ebb.v1.WhatIfR\awhatIfs\"H\n" +
+	"\bwhat_ifs\x18\b \x03(\v2\x0e.ebb.v1.WhatIfR\awhatIfs\x12\x19\n" +
+	"\bat_least\x18\t \x01(\bR\aatLeast\"H\n" +
 	"\x06WhatIf\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x16\n" +
 	"\x06change\x18\x02 \x01(\tR\x06change\x12\x12\n" +
@@ -3230,7 +3337,7 @@ func file_ebb_v1_status_proto_rawDescGZIP() []byte {
 	return file_ebb_v1_status_proto_rawDescData
 }
 
-var file_ebb_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_ebb_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_ebb_v1_status_proto_goTypes = []any{
 	(*PolicyStatus)(nil),    // 0: ebb.v1.PolicyStatus
 	(*EndpointStatus)(nil),  // 1: ebb.v1.EndpointStatus
@@ -3242,38 +3349,39 @@ var file_ebb_v1_status_proto_goTypes = []any{
 	(*ValuePoint)(nil),      // 7: ebb.v1.ValuePoint
 	(*AdviceList)(nil),      // 8: ebb.v1.AdviceList
 	(*PlanStatus)(nil),      // 9: ebb.v1.PlanStatus
-	(*TroubleStatus)(nil),   // 10: ebb.v1.TroubleStatus
-	(*StageStatus)(nil),     // 11: ebb.v1.StageStatus
-	(*SegmentStatus)(nil),   // 12: ebb.v1.SegmentStatus
-	(*Explanation)(nil),     // 13: ebb.v1.Explanation
-	(*Shortfall)(nil),       // 14: ebb.v1.Shortfall
-	(*WhatIf)(nil),          // 15: ebb.v1.WhatIf
-	(*ZoneExplanation)(nil), // 16: ebb.v1.ZoneExplanation
-	(*Constraint)(nil),      // 17: ebb.v1.Constraint
-	(*PolicyState)(nil),     // 18: ebb.v1.PolicyState
-	(*Belongings)(nil),      // 19: ebb.v1.Belongings
-	(*SavedService)(nil),    // 20: ebb.v1.SavedService
-	(*GrantVersion)(nil),    // 21: ebb.v1.GrantVersion
-	(*SavedPool)(nil),       // 22: ebb.v1.SavedPool
-	(*SavedScope)(nil),      // 23: ebb.v1.SavedScope
-	(*SavedCell)(nil),       // 24: ebb.v1.SavedCell
-	(*SavedSignal)(nil),     // 25: ebb.v1.SavedSignal
-	(*SavedTail)(nil),       // 26: ebb.v1.SavedTail
-	(*SavedPlan)(nil),       // 27: ebb.v1.SavedPlan
-	(*SavedPoolCost)(nil),   // 28: ebb.v1.SavedPoolCost
-	(*PlanCost)(nil),        // 29: ebb.v1.PlanCost
-	(*SavedWithdrawal)(nil), // 30: ebb.v1.SavedWithdrawal
-	(*BrokenGuardrail)(nil), // 31: ebb.v1.BrokenGuardrail
-	nil,                     // 32: ebb.v1.PolicyStatus.ReasonsEntry
-	(*CutStatus)(nil),       // 33: ebb.v1.CutStatus
-	(*PromiseStatus)(nil),   // 34: ebb.v1.PromiseStatus
-	(PlanMode)(0),           // 35: ebb.v1.PlanMode
-	(*ValueTerms)(nil),      // 36: ebb.v1.ValueTerms
-	(*Terms)(nil),           // 37: ebb.v1.Terms
-	(*FeatureTerms)(nil),    // 38: ebb.v1.FeatureTerms
-	(*SavedCut)(nil),        // 39: ebb.v1.SavedCut
-	(*CellCutoff)(nil),      // 40: ebb.v1.CellCutoff
-	(*TrialCut)(nil),        // 41: ebb.v1.TrialCut
+	(*HoldStatus)(nil),      // 10: ebb.v1.HoldStatus
+	(*TroubleStatus)(nil),   // 11: ebb.v1.TroubleStatus
+	(*StageStatus)(nil),     // 12: ebb.v1.StageStatus
+	(*SegmentStatus)(nil),   // 13: ebb.v1.SegmentStatus
+	(*Explanation)(nil),     // 14: ebb.v1.Explanation
+	(*Shortfall)(nil),       // 15: ebb.v1.Shortfall
+	(*WhatIf)(nil),          // 16: ebb.v1.WhatIf
+	(*ZoneExplanation)(nil), // 17: ebb.v1.ZoneExplanation
+	(*Constraint)(nil),      // 18: ebb.v1.Constraint
+	(*PolicyState)(nil),     // 19: ebb.v1.PolicyState
+	(*Belongings)(nil),      // 20: ebb.v1.Belongings
+	(*SavedService)(nil),    // 21: ebb.v1.SavedService
+	(*GrantVersion)(nil),    // 22: ebb.v1.GrantVersion
+	(*SavedPool)(nil),       // 23: ebb.v1.SavedPool
+	(*SavedScope)(nil),      // 24: ebb.v1.SavedScope
+	(*SavedCell)(nil),       // 25: ebb.v1.SavedCell
+	(*SavedSignal)(nil),     // 26: ebb.v1.SavedSignal
+	(*SavedTail)(nil),       // 27: ebb.v1.SavedTail
+	(*SavedPlan)(nil),       // 28: ebb.v1.SavedPlan
+	(*SavedPoolCost)(nil),   // 29: ebb.v1.SavedPoolCost
+	(*PlanCost)(nil),        // 30: ebb.v1.PlanCost
+	(*SavedWithdrawal)(nil), // 31: ebb.v1.SavedWithdrawal
+	(*BrokenGuardrail)(nil), // 32: ebb.v1.BrokenGuardrail
+	nil,                     // 33: ebb.v1.PolicyStatus.ReasonsEntry
+	(*CutStatus)(nil),       // 34: ebb.v1.CutStatus
+	(*PromiseStatus)(nil),   // 35: ebb.v1.PromiseStatus
+	(PlanMode)(0),           // 36: ebb.v1.PlanMode
+	(*ValueTerms)(nil),      // 37: ebb.v1.ValueTerms
+	(*Terms)(nil),           // 38: ebb.v1.Terms
+	(*FeatureTerms)(nil),    // 39: ebb.v1.FeatureTerms
+	(*SavedCut)(nil),        // 40: ebb.v1.SavedCut
+	(*CellCutoff)(nil),      // 41: ebb.v1.CellCutoff
+	(*TrialCut)(nil),        // 42: ebb.v1.TrialCut
 }
 var file_ebb_v1_status_proto_depIdxs = []int32{
 	1,  // 0: ebb.v1.PolicyStatus.endpoints:type_name -> ebb.v1.EndpointStatus
@@ -3282,53 +3390,55 @@ var file_ebb_v1_status_proto_depIdxs = []int32{
 	6,  // 3: ebb.v1.PolicyStatus.advice:type_name -> ebb.v1.Advice
 	4,  // 4: ebb.v1.PolicyStatus.caps:type_name -> ebb.v1.CapStatus
 	9,  // 5: ebb.v1.PolicyStatus.plans:type_name -> ebb.v1.PlanStatus
-	32, // 6: ebb.v1.PolicyStatus.reasons:type_name -> ebb.v1.PolicyStatus.ReasonsEntry
-	33, // 7: ebb.v1.PolicyStatus.cuts:type_name -> ebb.v1.CutStatus
+	33, // 6: ebb.v1.PolicyStatus.reasons:type_name -> ebb.v1.PolicyStatus.ReasonsEntry
+	34, // 7: ebb.v1.PolicyStatus.cuts:type_name -> ebb.v1.CutStatus
 	3,  // 8: ebb.v1.PolicyStatus.stores:type_name -> ebb.v1.StoreStatus
-	34, // 9: ebb.v1.EndpointStatus.promise:type_name -> ebb.v1.PromiseStatus
+	35, // 9: ebb.v1.EndpointStatus.promise:type_name -> ebb.v1.PromiseStatus
 	7,  // 10: ebb.v1.Advice.curve:type_name -> ebb.v1.ValuePoint
 	6,  // 11: ebb.v1.AdviceList.advice:type_name -> ebb.v1.Advice
-	35, // 12: ebb.v1.PlanStatus.mode:type_name -> ebb.v1.PlanMode
-	11, // 13: ebb.v1.PlanStatus.stages:type_name -> ebb.v1.StageStatus
-	12, // 14: ebb.v1.PlanStatus.segments:type_name -> ebb.v1.SegmentStatus
-	10, // 15: ebb.v1.PlanStatus.troubles:type_name -> ebb.v1.TroubleStatus
-	36, // 16: ebb.v1.SegmentStatus.value:type_name -> ebb.v1.ValueTerms
-	17, // 17: ebb.v1.Explanation.constraints:type_name -> ebb.v1.Constraint
-	16, // 18: ebb.v1.Explanation.zones:type_name -> ebb.v1.ZoneExplanation
-	14, // 19: ebb.v1.Explanation.shortfall:type_name -> ebb.v1.Shortfall
-	15, // 20: ebb.v1.Shortfall.what_ifs:type_name -> ebb.v1.WhatIf
-	17, // 21: ebb.v1.ZoneExplanation.constraint:type_name -> ebb.v1.Constraint
-	37, // 22: ebb.v1.PolicyState.terms:type_name -> ebb.v1.Terms
-	22, // 23: ebb.v1.PolicyState.pools:type_name -> ebb.v1.SavedPool
-	26, // 24: ebb.v1.PolicyState.tails:type_name -> ebb.v1.SavedTail
-	27, // 25: ebb.v1.PolicyState.plans:type_name -> ebb.v1.SavedPlan
-	30, // 26: ebb.v1.PolicyState.withdrawals:type_name -> ebb.v1.SavedWithdrawal
-	23, // 27: ebb.v1.PolicyState.governor:type_name -> ebb.v1.SavedScope
-	21, // 28: ebb.v1.PolicyState.horizon:type_name -> ebb.v1.GrantVersion
-	20, // 29: ebb.v1.PolicyState.services:type_name -> ebb.v1.SavedService
-	27, // 30: ebb.v1.Belongings.plans:type_name -> ebb.v1.SavedPlan
-	30, // 31: ebb.v1.Belongings.withdrawals:type_name -> ebb.v1.SavedWithdrawal
-	23, // 32: ebb.v1.Belongings.governor:type_name -> ebb.v1.SavedScope
-	22, // 33: ebb.v1.Belongings.pools:type_name -> ebb.v1.SavedPool
-	38, // 34: ebb.v1.Belongings.features:type_name -> ebb.v1.FeatureTerms
-	18, // 35: ebb.v1.SavedService.state:type_name -> ebb.v1.PolicyState
-	39, // 36: ebb.v1.SavedScope.cuts:type_name -> ebb.v1.SavedCut
-	25, // 37: ebb.v1.SavedScope.signals:type_name -> ebb.v1.SavedSignal
-	23, // 38: ebb.v1.SavedCell.scope:type_name -> ebb.v1.SavedScope
-	40, // 39: ebb.v1.SavedCell.cutoffs:type_name -> ebb.v1.CellCutoff
-	41, // 40: ebb.v1.SavedCell.levels:type_name -> ebb.v1.TrialCut
-	29, // 41: ebb.v1.SavedPlan.imported:type_name -> ebb.v1.PlanCost
-	41, // 42: ebb.v1.SavedPlan.level:type_name -> ebb.v1.TrialCut
-	33, // 43: ebb.v1.SavedPlan.cell_cuts:type_name -> ebb.v1.CutStatus
-	39, // 44: ebb.v1.SavedPlan.cuts:type_name -> ebb.v1.SavedCut
-	28, // 45: ebb.v1.SavedPlan.pool_costs:type_name -> ebb.v1.SavedPoolCost
-	28, // 46: ebb.v1.PlanCost.pool_costs:type_name -> ebb.v1.SavedPoolCost
-	31, // 47: ebb.v1.SavedWithdrawal.guardrails:type_name -> ebb.v1.BrokenGuardrail
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	36, // 12: ebb.v1.PlanStatus.mode:type_name -> ebb.v1.PlanMode
+	12, // 13: ebb.v1.PlanStatus.stages:type_name -> ebb.v1.StageStatus
+	13, // 14: ebb.v1.PlanStatus.segments:type_name -> ebb.v1.SegmentStatus
+	11, // 15: ebb.v1.PlanStatus.troubles:type_name -> ebb.v1.TroubleStatus
+	10, // 16: ebb.v1.PlanStatus.hold:type_name -> ebb.v1.HoldStatus
+	18, // 17: ebb.v1.HoldStatus.why:type_name -> ebb.v1.Constraint
+	37, // 18: ebb.v1.SegmentStatus.value:type_name -> ebb.v1.ValueTerms
+	18, // 19: ebb.v1.Explanation.constraints:type_name -> ebb.v1.Constraint
+	17, // 20: ebb.v1.Explanation.zones:type_name -> ebb.v1.ZoneExplanation
+	15, // 21: ebb.v1.Explanation.shortfall:type_name -> ebb.v1.Shortfall
+	16, // 22: ebb.v1.Shortfall.what_ifs:type_name -> ebb.v1.WhatIf
+	18, // 23: ebb.v1.ZoneExplanation.constraint:type_name -> ebb.v1.Constraint
+	38, // 24: ebb.v1.PolicyState.terms:type_name -> ebb.v1.Terms
+	23, // 25: ebb.v1.PolicyState.pools:type_name -> ebb.v1.SavedPool
+	27, // 26: ebb.v1.PolicyState.tails:type_name -> ebb.v1.SavedTail
+	28, // 27: ebb.v1.PolicyState.plans:type_name -> ebb.v1.SavedPlan
+	31, // 28: ebb.v1.PolicyState.withdrawals:type_name -> ebb.v1.SavedWithdrawal
+	24, // 29: ebb.v1.PolicyState.governor:type_name -> ebb.v1.SavedScope
+	22, // 30: ebb.v1.PolicyState.horizon:type_name -> ebb.v1.GrantVersion
+	21, // 31: ebb.v1.PolicyState.services:type_name -> ebb.v1.SavedService
+	28, // 32: ebb.v1.Belongings.plans:type_name -> ebb.v1.SavedPlan
+	31, // 33: ebb.v1.Belongings.withdrawals:type_name -> ebb.v1.SavedWithdrawal
+	24, // 34: ebb.v1.Belongings.governor:type_name -> ebb.v1.SavedScope
+	23, // 35: ebb.v1.Belongings.pools:type_name -> ebb.v1.SavedPool
+	39, // 36: ebb.v1.Belongings.features:type_name -> ebb.v1.FeatureTerms
+	19, // 37: ebb.v1.SavedService.state:type_name -> ebb.v1.PolicyState
+	40, // 38: ebb.v1.SavedScope.cuts:type_name -> ebb.v1.SavedCut
+	26, // 39: ebb.v1.SavedScope.signals:type_name -> ebb.v1.SavedSignal
+	24, // 40: ebb.v1.SavedCell.scope:type_name -> ebb.v1.SavedScope
+	41, // 41: ebb.v1.SavedCell.cutoffs:type_name -> ebb.v1.CellCutoff
+	42, // 42: ebb.v1.SavedCell.levels:type_name -> ebb.v1.TrialCut
+	30, // 43: ebb.v1.SavedPlan.imported:type_name -> ebb.v1.PlanCost
+	42, // 44: ebb.v1.SavedPlan.level:type_name -> ebb.v1.TrialCut
+	34, // 45: ebb.v1.SavedPlan.cell_cuts:type_name -> ebb.v1.CutStatus
+	40, // 46: ebb.v1.SavedPlan.cuts:type_name -> ebb.v1.SavedCut
+	29, // 47: ebb.v1.SavedPlan.pool_costs:type_name -> ebb.v1.SavedPoolCost
+	29, // 48: ebb.v1.PlanCost.pool_costs:type_name -> ebb.v1.SavedPoolCost
+	32, // 49: ebb.v1.SavedWithdrawal.guardrails:type_name -> ebb.v1.BrokenGuardrail
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_status_proto_init() }
@@ -3341,15 +3451,15 @@ func file_ebb_v1_status_proto_init() {
 	file_ebb_v1_terms_proto_init()
 	file_ebb_v1_trial_proto_init()
 	file_ebb_v1_status_proto_msgTypes[9].OneofWrappers = []any{}
-	file_ebb_v1_status_proto_msgTypes[27].OneofWrappers = []any{}
-	file_ebb_v1_status_proto_msgTypes[29].OneofWrappers = []any{}
+	file_ebb_v1_status_proto_msgTypes[28].OneofWrappers = []any{}
+	file_ebb_v1_status_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ebb_v1_status_proto_rawDesc), len(file_ebb_v1_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
