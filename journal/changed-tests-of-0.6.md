@@ -10,7 +10,7 @@ No scenario, checker's gate, oracle or peer changed. Two scenarios were added, a
 
 | Test | Change | Verdict |
 |---|---|---|
-| sim, `replay.hold` | Any window might have one request over its limit. It was changed after `random-12200376` failed. | Not as strict. That schedule is kept for one slow reply in its last window, so the change excused its very symptom. The old rule is back, and passes. With 30 requests in that window, it can fail by chance. |
+| sim, `replay.hold` | Any window might have one request over its limit. It was changed after `random-12200376` failed. | Not as strict. That schedule is kept for one slow reply in its last window, so the change excused its very symptom. The old rule is back, and no kept schedule fails under it. With 30 requests in that window, it can fail by chance. |
 | `TestExtraWorkStartsSoonInThinTraffic` | An attempt by 7 s, not 6. | The old test passes, and is back. |
 | `TestTheDemoIsAtFullCoverageBeforeItsReclaim` | Left out two slices with no enhanced reply. | The old test was wrong, since one routine toss was its whole margin (0.959 against 0.95). It now leaves out one. |
 | `TestHarmAtFrontEndsIsCutAndWorkComesBack` | Its form with no governor went, and so did a floor of 2% on the work that is left. | The floor is back. Twelve starts left 8 to 15%, so that known issue is truly closed. |
@@ -30,6 +30,7 @@ Each old assertion is now an expected failure, with a row in the known issues.
 | twin, `guard_test.go`, limits from 1 s to 2 s, and in three runs of four | Verdicts in 0.05 to 0.36 s; tried for 0.62 s in two hours | Up to 1.48 s; 1.05 s. The new model has noise, and the old had none. | `TestAHarmfulTwinIsStoppedWithinASecond` |
 | The promise on a busy VM | At least 34 of 40 runs have an interval that holds | 12 | `TestThePromiseHasAnIntervalOnABusyVM` |
 | `TestAStartTakesAFewSeconds` | At most 8 s | 9 s | Its author had made it one. |
+| `TestHarmIsCut`, its row for a queue | Cut within 8 s | 9.8 s | `TestAQueueWithRoomForMostOfTheWorkIsCut`, by its author |
 
 ## Accepted
 
@@ -46,3 +47,10 @@ Each old assertion is now an expected failure, with a row in the known issues.
 | `TestAPausedClientCountsItsLateTimersUnlessTheTimeShowsAsStolen` | Checks both kinds of pause. | It follows a change that was meant. |
 | The gate's three tests, `TestAFullPoolKeepsItsQueueShort`, `upliftest`, the quorum's and ledger's disks, the status page | New arguments, fields or set-up. | No limit moved. |
 | The simulator's model | Its gates keep no core free, and it splits by stage. | It follows the product. A real gate under a CPU quota still keeps a core free, which the simulator now leaves out, in Ebb's favour. |
+
+## Breaking the product
+
+| Break | Tests that failed |
+|---|---|
+| Clients ignore the leader's schedule. | Seven of the eight changed tests in policy and services that were tried. `TestBurstsThatOutbidTheLullDoNotPassTheSafeStart` passed, so it does not test the trial's start. |
+| A successor does not restore a plan's level. | `TestAVerdictOutlastsAFailoverAndAMove` and `TestEveryFieldOfAPlansBelongingsIsCarried`, both that were tried. |
