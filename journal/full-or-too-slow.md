@@ -50,3 +50,4 @@ That tester, also a model, gave each of four endpoints its own plan, on real pro
 - **Other endpoints.** Their requests now count for no cause. Within an endpoint, requests that are not offered the plan rank by what they would gain, which is nothing while the offered ones get nothing. The sample decides which endpoints offer a plan, so one that is too rare to be sampled is missed.
 - **Calls that are cut off.** The 74 ms was no measurement, and not even a bound: `cost.Whole` guesses it from the time at which a call was cut off. Prices keep that guess. Once most calls are cut off, explain shows the time that they ran. We rejected a forecast of "at most", since at that cost every request fits.
 - **Starts and tests.** Explain guessed that a start ended 10 s after the fleet's, and called all else "a moment ago". Cells report neither starts nor tests, so the leader now follows each plan's throttled share: a hold that began in the start is the start until it ends, and a later one is a test. A new cell's start therefore reads as a test. To have cells say which it is would need a field in every client's report, and was not built.
+- **A twin that tries again.** Each try opens its pool for a moment, and explain then blamed 81% on earlier prices, in one of five looks at a real twin. That share is now the twin's.

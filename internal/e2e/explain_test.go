@@ -200,3 +200,34 @@ func TestACostFromCallsThatWereCutOffIsALowerBound(t *testing.T) {
 		}
 	})
 }
+
+// tryingTwin holds back, but for one second in each twenty.
+type tryingTwin struct{ since time.Time }
+
+func (h tryingTwin) Sight() sched.Sight {
+	if time.Since(h.since)%(20*time.Second) < time.Second {
+		return sched.Sight{Usable: 8}
+	}
+	return sched.Sight{Held: "spinning"}
+}
+func (tryingTwin) License(bool) {}
+
+// Each try opens the pool for a moment, so the latest prices give requests a plan that they did not get.
+func TestATwinThatTriesAgainIsStillTheCause(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		e := shortOf{5 * time.Millisecond, 30, 0, 1}.start(t)
+		fatalOnError(t)(e.op.Apply(t.Context(), admin.Author{}, []byte(strings.Replace(e.config("20ms"), "opportunistic", "reserved", 1))))
+		g, err := gate.New(gate.Config{Pool: "model", NoInterceptors: true, Slots: 8, Beside: tryingTwin{time.Now()}, Relays: []string{e.server.RelayAddr()}, Logger: silent})
+		fatalOnError(t)(nil, err)
+		defer g.Close()
+		g.HandleOpaque(costly{}.handle)
+		time.Sleep(30 * time.Second)
+		for range 80 {
+			time.Sleep(500 * time.Millisecond)
+			why, err := e.op.Explain(t.Context(), "better")
+			if fatalOnError(t)(nil, err); why.Constraints[0].Kind != "twin" {
+				t.Fatalf("explain says %v", why.Constraints)
+			}
+		}
+	})
+}

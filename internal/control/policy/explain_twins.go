@@ -69,6 +69,7 @@ func (b *Brain) twinNotes() (notes []string) {
 }
 
 // blameTwins takes over the requests that found no room, as far as the room that twins hold back would have served them.
+// Prices swing each time that a twin tries again, so it also takes those that were decided under earlier ones.
 func (b *Brain) blameTwins(p *plan, shares map[cause]float64) {
 	for _, on := range b.pools {
 		twins, held := on.twinCause()
@@ -78,7 +79,7 @@ func (b *Brain) blameTwins(p *plan, shares map[cause]float64) {
 		var moved float64
 		part := min(held/max(1-held, 1e-9), 1)
 		for c, share := range shares {
-			if c.kind == "gates" || c.kind == "shard" || c.kind == "pool" && c.name == on.Name {
+			if c.text == laggingText || c.kind == "gates" || c.kind == "shard" || c.kind == "pool" && c.name == on.Name {
 				moved, shares[c] = moved+part*share, (1-part)*share
 			}
 		}
