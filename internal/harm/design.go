@@ -62,7 +62,7 @@ func (t *Trial) design(now *Phase) Phase {
 		if each.Rest > 0 && each.Level <= leastLevel { // Even one request may be too much.
 			share = 0
 		}
-		p.Plans = append(p.Plans, Level{each.Plan, share})
+		p.Plans = append(p.Plans, Level{Plan: each.Plan, Share: share, Idle: share < 1 && each.Strikes == 0 && each.unheard > idleAfter})
 	}
 	return p
 }

@@ -107,3 +107,27 @@ func TestHarmToTheLastOfManyEndpointsIsFoundAmongManyPlans(t *testing.T) {
 		}
 	}
 }
+
+// A level grows only while its plan wins, and only exploration can show that it deserves to.
+func TestAPlanThatStopsWinningDuringItsStartIsExplored(t *testing.T) {
+	b := &bench{Trial: harm.New(harm.Config{Seed: 1, Breaker: true}), dice: rand.New(rand.NewPCG(1, 1))}
+	explored := func() (share float64) {
+		schedule := b.Schedule()
+		for ahead := range int64(100) {
+			if schedule.Turn(b.slice + 3 + ahead).Explores("deep") {
+				share += 0.01
+			}
+		}
+		return share
+	}
+	if b.run(1, func(float64) (float64, float64) { return 0, 0 }); explored() > 0 {
+		t.Error("it is explored beside the share that its start allows")
+	}
+	for range 10 * harmtest.PerSecond {
+		b.Observe(harm.Reading{Slice: b.slice, Endpoints: []harm.Endpoint{{Name: "feed", Times: harm.Times{{Seconds: 0.02, Count: 240}}, Sizes: 240}}}, b.slice+3)
+		b.slice++
+	}
+	if share := explored(); share < 0.5 {
+		t.Errorf("after 10 s with no request, it is explored in %.2f of the slices", share)
+	}
+}

@@ -43,6 +43,8 @@ type Phase struct {
 type Level struct {
 	Plan  string
 	Share float64
+	// Idle says that its share cannot grow, since it wins no requests, and that it is under no verdict.
+	Idle bool
 }
 
 // An arm is one result of a toss. After the first two, even arms stop one plan, and odd arms run only that one.

@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-var threePlans = []Level{{"a", 1}, {"b", 0.5}, {"c", 1}}
+var threePlans = []Level{{Plan: "a", Share: 1}, {Plan: "b", Share: 0.5}, {Plan: "c", Share: 1}}
 
 // Every bound rests on the coins having the odds that the trial reckons with.
 func TestTossesHaveTheirStatedOddsAndNoMemory(t *testing.T) {

@@ -25,6 +25,8 @@ const (
 	mostSets, keepsFocus = 96, 10
 	// Hypotheses with less chance than this are left out of a suspicion.
 	negligible = 1e-6
+	// A plan that has won no request for idleAfter may be explored before it has its whole level.
+	idleAfter = 3 * second
 	// What has not been heard of for forgetAfter is dropped, unless it is a plan under a cut.
 	forgetAfter = 300 * second
 )

@@ -27,10 +27,10 @@ func (t Turn) Dose(plan string) float64 {
 }
 
 // Explores reports whether a plan may be tried on a few requests that have not won it. One that
-// has never won any has no level, and exploration is then the only way to learn what it is worth.
+// wins none has no level or is idle, and exploration is then the only way to learn what it is worth.
 func (t Turn) Explores(plan string) bool {
 	dose := t.Dose(plan)
-	return dose >= 1 || dose > 0 && !slices.ContainsFunc(t.phase.Plans, func(l Level) bool { return l.Plan == plan })
+	return dose >= 1 || dose > 0 && !slices.ContainsFunc(t.phase.Plans, func(l Level) bool { return l.Plan == plan && !l.Idle })
 }
 
 // Forget makes a plan new again, from the next slice that is read.

@@ -33,7 +33,7 @@ func scheduleOf(t *pb.Trial) harm.Schedule {
 	for _, p := range t.GetPhases() {
 		phase := harm.Phase{From: p.From, Length: p.Length, Off: p.Off, Apart: p.Apart}
 		for _, l := range p.Plans {
-			phase.Plans = append(phase.Plans, harm.Level{Plan: l.Plan, Share: l.Share})
+			phase.Plans = append(phase.Plans, harm.Level{Plan: l.Plan, Share: l.Share, Idle: l.Idle})
 		}
 		s.Phases = append(s.Phases, phase)
 	}

@@ -27,6 +27,7 @@ func TestTrialsHoldBackTheWorkThatTheirSchedulesSay(t *testing.T) {
 		"a turn that is off":              {fleet: scheduled(0, web(1)), cell: scheduled(1, web(1)), change: explores, of: "throttled", want: 1},
 		"a plan that never wins":          {fleet: scheduled(0, web(1)), change: explores, of: "both", want: 0.025},
 		"a plan that is cut":              {fleet: scheduled(0, web(1), &pb.TrialLevel{Plan: "both", Share: 0.5}), change: explores, of: "both", want: 0},
+		"a plan that has stopped winning": {fleet: scheduled(0, web(1), &pb.TrialLevel{Plan: "both", Share: 0.5, Idle: true}), change: explores, of: "both", want: 0.025},
 		"a verdict that the leader keeps": {change: func(t *pb.Terms) { t.CellCuts = []*pb.CutStatus{verdict} }, of: "web", want: 0.25},
 		"a plan in shadow": {fleet: scheduled(1), of: "shadow", want: 1, change: func(t *pb.Terms) {
 			for _, p := range t.Plans {

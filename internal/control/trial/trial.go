@@ -166,7 +166,7 @@ func (r *Runner) publish() {
 	for _, p := range s.Phases {
 		phase := &pb.TrialPhase{From: p.From, Length: p.Length, Off: p.Off, Apart: p.Apart}
 		for _, l := range p.Plans {
-			phase.Plans = append(phase.Plans, &pb.TrialLevel{Plan: l.Plan, Share: l.Share})
+			phase.Plans = append(phase.Plans, &pb.TrialLevel{Plan: l.Plan, Share: l.Share, Idle: l.Idle})
 		}
 		r.terms.Phases = append(r.terms.Phases, phase)
 	}

@@ -160,9 +160,11 @@ func (x *TrialPhase) GetPlans() []*TrialLevel {
 }
 
 type TrialLevel struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Plan          string                 `protobuf:"bytes,1,opt,name=plan,proto3" json:"plan,omitempty"`
-	Share         float64                `protobuf:"fixed64,2,opt,name=share,proto3" json:"share,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Plan  string                 `protobuf:"bytes,1,opt,name=plan,proto3" json:"plan,omitempty"`
+	Share float64                `protobuf:"fixed64,2,opt,name=share,proto3" json:"share,omitempty"`
+	// It wins no requests, and is under no verdict. So it is explored, whatever its share.
+	Idle          bool `protobuf:"varint,3,opt,name=idle,proto3" json:"idle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -209,6 +211,13 @@ func (x *TrialLevel) GetShare() float64 {
 		return x.Share
 	}
 	return 0
+}
+
+func (x *TrialLevel) GetIdle() bool {
+	if x != nil {
+		return x.Idle
+	}
+	return false
 }
 
 // TrialCut is a harm.Cut.
@@ -335,11 +344,12 @@ const file_ebb_v1_trial_proto_rawDesc = "" +
 	"\x06length\x18\x02 \x01(\x03R\x06length\x12\x10\n" +
 	"\x03off\x18\x03 \x01(\x01R\x03off\x12\x14\n" +
 	"\x05apart\x18\x04 \x01(\x01R\x05apart\x12(\n" +
-	"\x05plans\x18\x05 \x03(\v2\x12.ebb.v1.TrialLevelR\x05plans\"6\n" +
+	"\x05plans\x18\x05 \x03(\v2\x12.ebb.v1.TrialLevelR\x05plans\"J\n" +
 	"\n" +
 	"TrialLevel\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\tR\x04plan\x12\x14\n" +
-	"\x05share\x18\x02 \x01(\x01R\x05share\"\xde\x01\n" +
+	"\x05share\x18\x02 \x01(\x01R\x05share\x12\x12\n" +
+	"\x04idle\x18\x03 \x01(\bR\x04idle\"\xde\x01\n" +
 	"\bTrialCut\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\tR\x04plan\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12\x14\n" +
