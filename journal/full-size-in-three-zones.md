@@ -70,10 +70,10 @@ Kernel time includes the VMs' tunnels. Idle cores wait for the next request, or 
 ## What stands in the way
 
 1. **One starved machine rests the whole fleet.** From 14 to 26 s one machine, which lost a third of its time, failed 8,624 requests. Only 19 of them had attempted a plan.
-   Its 63 clients are spread over its zone's cells, so the failures were not one cell's. The leader saw 0.7% of baselines fail, and paused every plan at 20.5 s. The failures went on for 5 s with almost no extra work anywhere, and ended during a second pause, as the replicas were reclaimed. The leader took that for proof.
+   Its 63 clients are spread over its zone's cells, so the failures were not one cell's. The leader saw 0.7% of baselines fail, and paused every plan at 20.5 s. The failures went on for 4 s with almost no extra work anywhere, and ended during a second pause, as the replicas were reclaimed. The leader seems to have taken that for proof.
    Attempts fell from 16% to about 2%, and had reached 4% when the run ended. The report calls this `low_value`, since the cut is a toll.
    These are the probes that [the trial did not replace](what-the-trial-replaced.md). They judge by before and after, and know no unit smaller than a cell. **Failures that a few clients have should cut only those clients**, and a wider cut should need most clients to show them.
-2. **Before that cut, only 7 to 10% of replies were enhanced**, and about 45% of attempts were late. Dispatchers dropped a gate 8,106 times from 10 to 20 s, with no fault scheduled, probably for pauses of over 50 ms. A formed cell's plan meets several machines, and so their worst pause.
+2. **Before that cut, only 7 to 10% of replies were enhanced**, and about 40% of attempts were late. Dispatchers dropped a gate 8,106 times from 10 to 20 s, with no fault scheduled, probably for pauses of over 50 ms. A formed cell's plan meets several machines, and so their worst pause.
 3. **Ebb added 100 cores to deliver 22**: 40 on hosts, 32 on front ends and 28 on servers. With 2% of requests attempting, that is mostly standing cost, such as records, lanes and news of gates. It was not split further.
    The cells' machines were 38% busy against the control's 26%, and lost more time. An interleaved pair has that cost in both kinds of second, so it **cannot clear Ebb of the ordinary pair's extra failures**, or of its p99 of 1.65 times the control's.
 
