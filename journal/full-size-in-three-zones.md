@@ -79,6 +79,8 @@ Kernel time includes the VMs' tunnels. Idle cores wait for the next request, or 
 
 Formed cells, the trial, the admission and the machines all changed since the last run, so this pair cannot say which made harvest worse. No code was changed for these findings.
 
+The simulator does not show this yet. In `ebb lab sim practice/stolen-fleet --round-trip 3ms --seed 9301`, one pair harvested 0.39 with `--form-cells`, and 0.36 without, where it also broke a window with 1.2% over. No request timed out there. A scenario needs one machine that fails its own requests for ten seconds.
+
 ## Method
 
 ```sh
