@@ -170,7 +170,7 @@ A limit of 2% of baseline's CPU is too strict for a call of 1 ms in a request of
 
 ## Smaller decisions
 
-- **The copy dies with its sidecar** through a pipe whose two ends have `O_ASYNC`, the copy's process group as owner, and `SIGKILL` as signal. `Pdeathsig` reaches only the first process, and a keeper process can be killed too.
+- **The copy dies with its sidecar** through a pipe whose two ends have `O_ASYNC`, the copy's process group as owner, and `SIGKILL` as signal. `Pdeathsig` reaches only the first process, and [the keeper](bugs/bug-twin-loses-orphans.md) can be killed too.
 - **A shared quota.** The earlier trial's rule, no start over 80% of the quota in 20 ms, still throttled baseline. Here the twin gets only what baseline's busiest period left. That is nothing at 60% of a small quota.
 - **Baseline's calls are never seen.** Their mean length comes from the variance of its CPU clock, which a test finds within a factor of 1.5.
 
@@ -196,6 +196,7 @@ These times include the call's round trip, and the reading of `/proc` that sees 
 
 ## What is not shown
 
+- The races kept connections to the copy, which [a twin no longer does](one-call-for-a-connection.md).
 - The races are from before the twin checked its ports for as long as it runs, which takes up to 0.5% of a core.
 - **Calls of 1 ms on one core**, at 60% with `side=20`, served 27%, with p99 at 1.075, in one run.
 - **A quota** of 2 on four cores, at 40% and 60% of it, had no throttle, but the twin served under 1%.

@@ -27,9 +27,14 @@ def sidecars(fleet: Fleet) -> list[int]:
     return [fleet.running[f"{pool}-twin"].pid for pool in RESERVED_POOLS]
 
 
-def copies(fleet: Fleet) -> list[int]:
-    lists = (path for pid in sidecars(fleet) for path in Path(f"/proc/{pid}/task").glob("*/children"))
+def children(pids: list[int]) -> list[int]:
+    lists = (path for pid in pids for path in Path(f"/proc/{pid}/task").glob("*/children"))
     return [int(child) for path in lists for child in path.read_text().split()]
+
+
+def copies(fleet: Fleet) -> list[int]:
+    keepers = children(sidecars(fleet))
+    return children(keepers)
 
 
 def send(number: signal.Signals, pids: list[int]) -> None:

@@ -21,7 +21,11 @@ import (
 // timeFreezes keeps a twin's copy computing on all its cores, and times how long it goes on after POST /reclaim is sent.
 func (s *site) timeFreezes() (string, error) {
 	time.Sleep(s.Warmup)
-	copyPID, err := childOf(s.twin.pid)
+	keeper, err := childOf(s.twin.pid)
+	if err != nil {
+		return "", err
+	}
+	copyPID, err := childOf(keeper)
 	if err != nil {
 		return "", err
 	}

@@ -33,7 +33,7 @@ import (
 // asModel makes the test binary a model server, on the addresses in it. It hangs while the file in hangsWhile exists.
 const asModel, hangsWhile = "EBB_TEST_AS_MODEL", "EBB_TEST_HANGS_WHILE"
 
-// modelKind makes that server speak "grpc", or compute without end after its first call, as a pool that "spins" does.
+// modelKind makes that server speak "grpc", or compute without end after its first call, as a pool that "spins" does. One that "repeats" answers twice.
 const modelKind = "EBB_TEST_MODEL_KIND"
 
 func init() {
@@ -56,6 +56,10 @@ func init() {
 			server := grpc.NewServer()
 			healthpb.RegisterHealthServer(server, health.NewServer())
 			go server.Serve(l) //nolint:errcheck // It is killed.
+			continue
+		}
+		if os.Getenv(modelKind) == "repeats" {
+			go serveAndRepeat(l)
 			continue
 		}
 		go http.Serve(l, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { //nolint:errcheck // The same.
@@ -375,6 +379,7 @@ func TestATwinRefusesWhatCannotWork(t *testing.T) {
 		"cannot be seen":    {"--beside", strconv.Itoa(ended.Process.Pid), "--backend", free, "--", "true"},
 		"not found":         {"--beside", self, "--backend", free, "--", "no-such-server"},
 		"a port of its own": {"--beside", self, "--backend", "http://" + taken.Addr().String(), "--", "true"},
+		"want http://":      {"--beside", self, "--backend", "http://127.0.0.1:99999", "--", "true"},
 		"<command>":         {"--beside", self, "--backend", free},
 	} {
 		expect(t, 2, words, append([]string{"twin", "--pool", "model"}, args...)...)

@@ -30,8 +30,7 @@ var (
 type httpBackend struct {
 	via          transport.Config
 	addr, health string
-	// kept is nil but for a twin's copy, and spare but for a replica.
-	kept  *kept
+	// spare is nil if the backend serves baseline.
 	spare *spare
 }
 
@@ -112,9 +111,6 @@ type answer struct {
 }
 
 func (b *httpBackend) exchange(r *http.Request) (answer, error) {
-	if b.kept != nil {
-		return b.exchangeKept(r)
-	}
 	if b.spare != nil {
 		return b.exchangeOnSpare(r)
 	}
@@ -200,9 +196,6 @@ func (b *httpBackend) probe(ctx context.Context) error {
 	if b.health != "" {
 		return b.expectOK(ctx, http.MethodGet, Warmup{Target: b.health})
 	}
-	if b.kept != nil && b.kept.isOpen() {
-		return nil
-	}
 	conn, err := b.via.DialBackend(ctx, "tcp", b.addr)
 	if err != nil {
 		return err
@@ -236,9 +229,6 @@ func (b *httpBackend) expectOK(ctx context.Context, method string, call Warmup) 
 func (*httpBackend) protocols() []string { return []string{"http/1.1", "h2"} }
 
 func (b *httpBackend) close() {
-	if b.kept != nil {
-		b.kept.take(false)
-	}
 	if b.spare != nil {
 		b.spare.begin(false) // That call never ends, so no other is dialed.
 	}

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -37,9 +38,8 @@ type Config struct {
 	Notice time.Duration
 	// Marks, if set, is a folder that outlasts the proxy, in which it tells the next one of hung calls.
 	Marks string
-	// Around is set by a twin, and so is KeepsConnections, which says whether idle ones to an HTTP backend would do no harm now.
-	Around           Around
-	KeepsConnections func() bool
+	// Around is set by a twin.
+	Around Around
 }
 
 // Warmup is a call to repeat before the backend gets real work. The zero value is no warm-up.
@@ -99,9 +99,7 @@ func New(cfg Config) (*Proxy, error) {
 	if err != nil {
 		return nil, err
 	}
-	if overHTTP, ok := b.(*httpBackend); ok && cfg.KeepsConnections != nil {
-		overHTTP.kept = &kept{allowed: cfg.KeepsConnections}
-	} else if ok && cfg.Baseline == "" && cfg.Gate.KeepFree == 0 {
+	if overHTTP, ok := b.(*httpBackend); ok && cfg.Baseline == "" && cfg.Gate.KeepFree == 0 {
 		overHTTP.spare = new(spare)
 	}
 	if cfg.Around != nil {
@@ -128,9 +126,14 @@ func New(cfg Config) (*Proxy, error) {
 	return p, nil
 }
 
+func isPort(digits string) bool {
+	port, err := strconv.ParseUint(digits, 10, 16)
+	return err == nil && port > 0
+}
+
 func newBackend(cfg Config) (b backend, addr string, err error) {
 	u, err := url.Parse(cfg.Backend)
-	if err == nil && u.Port() != "" && (u.Path == "" || u.Path == "/") {
+	if err == nil && isPort(u.Port()) && (u.Path == "" || u.Path == "/") {
 		via := cfg.Gate.Transport
 		if err := via.CheckBackend(u.Hostname()); err != nil {
 			return nil, "", fmt.Errorf("backend %s: %w", cfg.Backend, err)

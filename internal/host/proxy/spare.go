@@ -17,7 +17,7 @@ const (
 	spareFor = 200 * time.Millisecond
 )
 
-// spare is the connection for a replica's next call. To open and close one takes a Python server half a millisecond, which it
+// spare is the connection for the next call to a backend that serves no baseline. To open and close one takes a Python server half a millisecond, which it
 // can spend while it is idle. No connection carries two calls, so none gets another's answer, and none need be sent again.
 // An idle connection may hold a worker, so there is one only while the backend has no call.
 type spare struct {
@@ -25,12 +25,12 @@ type spare struct {
 	calls int
 	begun uint64
 	// At most one of these is set. used is the last call's, and is about to be released.
-	next *keptConn
+	next *callConn
 	used net.Conn
 }
 
 // begin counts a call, and returns the spare connection if there is one that it may use.
-func (s *spare) begin(use bool) (c *keptConn) {
+func (s *spare) begin(use bool) (c *callConn) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.calls, s.begun = s.calls+1, s.begun+1
@@ -69,7 +69,7 @@ func (s *spare) end(used net.Conn, dial func() (net.Conn, error)) {
 		if err != nil {
 			return
 		}
-		if !s.replace(begun, newKeptConn(conn)) {
+		if !s.replace(begun, newCallConn(conn)) {
 			_ = conduit.Release(conn)
 			return
 		}
@@ -78,7 +78,7 @@ func (s *spare) end(used net.Conn, dial func() (net.Conn, error)) {
 }
 
 // replace releases what is open and keeps next, unless another call has begun.
-func (s *spare) replace(begun uint64, next *keptConn) (done bool) {
+func (s *spare) replace(begun uint64, next *callConn) (done bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.begun != begun {
@@ -102,12 +102,12 @@ func (b *httpBackend) exchangeOnSpare(r *http.Request) (answer, error) {
 		if err != nil {
 			return answer{}, err
 		}
-		c = newKeptConn(conn)
+		c = newCallConn(conn)
 	}
 	var got answer
 	request, err := b.encode(r)
 	if err == nil {
-		got, _, _, err = b.send(c, r, request)
+		got, err = b.send(c, r, request)
 	}
 	if err != nil {
 		_ = c.Close() // As in exchangeOnce.

@@ -13,6 +13,9 @@ import (
 // probeTimeout is how much time in which it could run the copy has for a probe.
 const probeTimeout = 2 * time.Second
 
+// A copy may load for as long as it computes. It has hung after loadTimeouts times its timeout, with under one part in leastLoading of a core.
+const loadTimeouts, leastLoading = 10, 1000
+
 var (
 	errFrozen  = errors.New("the copy is frozen")
 	errNoCopy  = errors.New("the copy is not running")
@@ -39,6 +42,8 @@ func (t *Twin) around(ctx context.Context, probe bool, do func(context.Context) 
 		if job, ok := extra.From(ctx); ok {
 			t.guard.given(job.FinishBy.Sub(mono.Now()))
 		}
+		// The next look covers some of this call.
+		t.last.unasked = false
 		if t.calls[c] = struct{}{}; t.copy == nil {
 			c.hangUp(errNoCopy)
 		}
@@ -79,6 +84,16 @@ func (t *Twin) hangUpLocked() {
 	}
 }
 
+// hasStalled takes a span in which a loading copy could run, and reports whether it has done nothing for so long.
+func (c *serverCopy) hasStalled(span, patience time.Duration) bool {
+	c.stalled += span
+	hung := c.stalled > patience
+	if hung || c.used-c.stalledAt > patience/leastLoading {
+		c.stalled, c.stalledAt = 0, c.used
+	}
+	return hung
+}
+
 // ageCallsLocked charges the calls for a time in which the copy could run. A copy that has hung is killed, since it serves nobody else.
 func (t *Twin) ageCallsLocked(span time.Duration) {
 	if c := t.copy; c != nil && c.ailing && !c.frozen { // It gets no call that could time out.
@@ -87,6 +102,10 @@ func (t *Twin) ageCallsLocked(span time.Duration) {
 			c.ailing = false
 			c.kill()
 		}
+	}
+	if c := t.copy; c != nil && !c.listens && !c.frozen && c.hasStalled(min(span, idleLook), loadTimeouts*t.cfg.Proxy.Timeout) {
+		t.log.Warn("it neither listens nor computes, so the copy is killed", "for", loadTimeouts*t.cfg.Proxy.Timeout)
+		c.kill()
 	}
 	for c := range t.calls {
 		// The sidecar is late only when it gets no CPU either.

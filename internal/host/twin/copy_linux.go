@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"os/exec"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -21,7 +19,9 @@ const firstRestart, lastRestart = 250 * time.Millisecond, time.Minute
 // serverCopy is one run of the server.
 type serverCopy struct {
 	*family
-	pid int
+	pid    int
+	keeper *keeper
+	fence
 	// tethers has one for each of its process groups.
 	tethers map[int]tether
 	frozen  bool
@@ -32,6 +32,8 @@ type serverCopy struct {
 	// ailing is set while its probes fail, and ailed is the time in which it could run since.
 	ailing bool
 	ailed  time.Duration
+	// stalled is the time in which it could run without listening, since its core-time was stalledAt.
+	stalled, stalledAt time.Duration
 	// listeners are the machine's, and checked counts both copies' processes, as of the last check of its ports. The next is due at checkAt.
 	listeners map[string]int
 	checked   int
@@ -48,14 +50,18 @@ func (c *serverCopy) tie() (err error) {
 	}
 	for pid := range c.processes {
 		group, gone := unix.Getpgid(pid)
-		if _, tied := c.tethers[group]; gone != nil || tied || group == unix.Getpgrp() {
+		if _, tied := c.tethers[group]; gone != nil || tied || group == unix.Getpgrp() || c.keeper != nil && group == c.keeper.pid() {
 			continue
 		}
 		t, err := newTether(group)
-		if err != nil {
+		if errors.Is(err, unix.ESRCH) { // It has just ended.
+			continue
+		} else if err != nil {
 			return fmt.Errorf("tying the copy to its sidecar: %w", err)
 		}
-		c.tethers[group] = t
+		if c.tethers[group] = t; c.frozen {
+			t.signal(unix.SIGSTOP)
+		}
 	}
 	for _, t := range c.threads {
 		if t.policy != unix.SCHED_IDLE {
@@ -63,6 +69,13 @@ func (c *serverCopy) tie() (err error) {
 		}
 	}
 	return nil
+}
+
+// gather finds the processes that are new, and ties them.
+func (c *serverCopy) gather(now mono.Time) error {
+	c.readThreads(now)
+	c.adoptChildren(now)
+	return c.tie()
 }
 
 func (c *serverCopy) setFrozen(frozen bool) {
@@ -75,7 +88,9 @@ func (c *serverCopy) setFrozen(frozen bool) {
 		// The kernel gives a process's signal to any one thread, which may wait a tick for a core before it stops the others.
 		c.readThreads(mono.Now())
 		for _, t := range c.runnable {
-			_ = unix.Tgkill(t.of.pid, t.id, signal)
+			if c.keeper == nil || t.of.pid != c.keeper.pid() {
+				_ = unix.Tgkill(t.of.pid, t.id, signal)
+			}
 		}
 	}
 	for _, t := range c.tethers {
@@ -94,6 +109,9 @@ func (c *serverCopy) thawStrays() {
 }
 
 func (c *serverCopy) kill() {
+	if c.keeper != nil {
+		c.keeper.dismiss()
+	}
 	for group, t := range c.tethers {
 		t.cut()
 		delete(c.tethers, group)
@@ -127,33 +145,32 @@ func (t *Twin) runCopy(ctx context.Context) error {
 	if err := t.checkPortFree(ctx); err != nil {
 		return err
 	}
-	cmd := exec.CommandContext(ctx, t.cfg.Command[0], t.cfg.Command[1:]...)
-	cmd.Stdout, cmd.Stderr = t.cfg.Output, t.cfg.Output
-	// The signal covers the moment before the tether does.
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
-	if err := cmd.Start(); err != nil {
+	c := &serverCopy{tethers: map[int]tether{}}
+	t.mu.Lock()
+	cores := c.raise(t.affinity, t.quota.width())
+	t.mu.Unlock()
+	err := onCores(cores, t.affinity, func() (err error) {
+		c.keeper, c.pid, err = startKeeper(ctx, t.cfg.Command, t.cfg.Output)
+		return err
+	})
+	if err != nil {
 		return err
 	}
-	members, err := newFamily(cmd.Process.Pid)
-	c := &serverCopy{family: members, pid: cmd.Process.Pid, tethers: map[int]tether{}}
-	if c.readThreads(mono.Now()); err == nil {
-		err = c.tie()
+	if c.family, err = newFamily(c.keeper.pid()); err == nil {
+		err = c.gather(mono.Now())
 	}
 	if err != nil {
-		_ = cmd.Process.Kill()
+		c.keeper.dismiss()
 	} else {
 		t.change(func() { t.copy = c })
 	}
-	err = errors.Join(err, cmd.Wait())
+	err = errors.Join(err, c.keeper.wait())
 	t.change(func() {
 		c.kill()
 		c.close()
 		t.copy = nil
 		t.hangUpLocked()
 	})
-	if err == nil {
-		return errors.New("it exited with status 0: the command must keep the server in the foreground")
-	}
 	return err
 }
 

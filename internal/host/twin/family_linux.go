@@ -6,7 +6,6 @@ import (
 	"os"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 	"unsafe"
 
@@ -49,6 +48,8 @@ type thread struct {
 	times
 	status
 	ranAt mono.Time
+	// fenced is the last of the fence's moves that it has followed.
+	fenced int
 }
 
 // status is part of what proc_pid_stat(5) says of a thread.
@@ -80,9 +81,8 @@ func (f *family) adopt(pid int) error {
 func (f *family) adoptChildren(now mono.Time) {
 	for i := 0; i < len(f.threads); i++ { //nolint:intrange // They grow meanwhile.
 		t := f.threads[i]
-		children, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%d/children", t.of.pid, t.id))
-		for child := range strings.FieldsSeq(string(children)) {
-			if pid, _ := strconv.Atoi(child); pid != os.Getpid() && f.processes[pid] == nil && f.adopt(pid) == nil {
+		for _, pid := range childrenOf(t.of.pid, t.id) {
+			if pid != os.Getpid() && f.processes[pid] == nil && f.adopt(pid) == nil {
 				f.listThreads(now, f.processes[pid])
 			}
 		}
@@ -181,6 +181,14 @@ func (f *family) close() {
 		_ = unix.Close(p.tasks)
 	}
 	f.processes, f.threads, f.runnable = nil, nil, nil
+}
+
+func childrenOf(pid, thread int) (pids []int) {
+	children, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%d/children", pid, thread))
+	for child := range bytes.FieldsSeq(children) {
+		pids = append(pids, number(child))
+	}
+	return pids
 }
 
 func threadsOf(pid int) (ids []int) {

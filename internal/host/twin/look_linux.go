@@ -27,6 +27,8 @@ type glance struct {
 	sidecar time.Duration
 	// computing says that the copy has since the look before.
 	computing bool
+	// barred says that it had to stay frozen.
+	barred bool
 	// took is what a look costs.
 	took time.Duration
 	// unasked says that the copy had no reason to compute.
@@ -97,6 +99,7 @@ func (t *Twin) lookLocked(now mono.Time) {
 			c.readThreads(now)
 			steer(c.runnable, t.baseline.runnable, t.affinity)
 		}
+		t.quota.unseen += c.unseen(now.Sub(was.at), used)
 		t.sight.Extra, t.last.computing = t.sight.Extra+used, used > 0
 		t.last.unasked = c.served && len(t.calls) == 0 && now.Sub(t.calledAt) >= spinAfter
 	}
@@ -104,7 +107,7 @@ func (t *Twin) lookLocked(now mono.Time) {
 		t.guard.endSpell(now, t.baseline.used-was.spellFrom, t.baseline.readWaits(now), t.pace.tail(t.cores))
 		t.last.spellFrom = t.baseline.used
 	}
-	t.quota.observe(clocks{now, t.baseline.used, t.sight.Extra + t.last.sidecar})
+	t.quota.observe(clocks{now, t.baseline.used, t.sight.Extra + t.quota.unseen + t.last.sidecar})
 	if couldRun {
 		t.ageCallsLocked(now.Sub(was.at))
 	}
@@ -138,9 +141,14 @@ func (t *Twin) actLocked(now mono.Time) {
 		if (barred || t.quota.spent()) && !c.frozen {
 			t.counts.Freezes++
 		}
-		switch c.setFrozen(barred || waits); {
+		// One that was frozen could not show that it computes.
+		t.last.computing = t.last.computing || c.frozen && !barred && !waits
+		if c.setFrozen(barred || waits); barred && !t.last.barred {
+			_ = c.gather(now) // What it has started since the last review stops too. The next one reports an error.
+		}
+		switch {
 		case barred || t.guard.off:
-		case t.steersLocked() || t.quota.limit > 0 && (t.last.computing || len(t.calls) > 0):
+		case t.steersLocked() || t.quota.limit > 0 && (t.last.computing || len(t.calls) > 0 || c.width > 0 && !c.frozen):
 			next = closeLook
 		case t.last.computing || len(t.calls) > 0 || t.sight.Taken >= t.cores && now.Sub(t.workedAt) < readyFor:
 			next = busyLook
@@ -148,5 +156,6 @@ func (t *Twin) actLocked(now mono.Time) {
 			next = readyLook
 		}
 	}
+	t.last.barred = barred
 	t.alarm.set(max(min(next, t.guard.spellEnds().Sub(now)), lookParts*t.last.took))
 }

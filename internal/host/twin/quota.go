@@ -23,6 +23,8 @@ type quota struct {
 	since, agedAt mono.Time
 	// recent spans at least one period, since it is not known where the kernel's begin.
 	recent []clocks
+	// unseen is core-time that a loading copy may have used, beyond what its clocks have shown.
+	unseen time.Duration
 	// These are as of the last count.
 	throttles int64
 	copy      time.Duration
@@ -67,6 +69,11 @@ func (q *quota) allowance(now mono.Time) time.Duration {
 		return 0
 	}
 	return max(time.Duration((1-q.margin)*float64(q.limit))-max(q.peak, q.older), 0)
+}
+
+// width is how many cores the quota could fill, or zero if there is none.
+func (q *quota) width() int {
+	return int(math.Ceil(float64(q.limit) / float64(max(q.period, 1))))
 }
 
 // cores is the allowance as a number of cores.

@@ -100,9 +100,8 @@ func (t *Twin) review() (err error) {
 			err = fmt.Errorf("baseline's process %d has ended", t.cfg.Beside)
 		}
 		if t.copy != nil {
-			t.copy.readThreads(now)
-			t.copy.adoptChildren(now)
-			err = errors.Join(err, t.copy.tie())
+			err = errors.Join(err, t.copy.gather(now))
+			t.copy.reviewFence(t.affinity, t.quota.width())
 			t.copy.thawStrays()
 		}
 		if limit != t.quota.limit || period != t.quota.period {

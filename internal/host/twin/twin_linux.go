@@ -81,7 +81,6 @@ func New(cfg Config) (_ *Twin, err error) {
 	}
 	g.Cores, g.Slots, g.Beside = t.cores, t.cores, (*watched)(t)
 	cfg.Proxy.Around, cfg.Proxy.Timeout, cfg.Proxy.Notice = t.around, forever, 0
-	cfg.Proxy.KeepsConnections = t.keepsConnections
 	if t.proxy, err = proxy.New(cfg.Proxy); err != nil {
 		return nil, err
 	}
@@ -97,13 +96,6 @@ func New(cfg Config) (_ *Twin, err error) {
 
 // forever keeps the proxy from taking a call for hung, which may only have had no CPU.
 const forever = 1000 * time.Hour
-
-// keepsConnections is false for a server of several processes. New connections find those that are free, and kept ones may all lead to one.
-func (t *Twin) keepsConnections() bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.slots == 1 || t.copy != nil && len(t.copy.processes) == 1
-}
 
 // Run keeps the copy and offers it, until ctx ends or baseline does. The copy is then killed.
 func (t *Twin) Run(ctx context.Context) error {
