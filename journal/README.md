@@ -7,7 +7,8 @@ One file for each design decision: the problem, what was tried, and what failed.
 
 - [What the trial replaced](what-the-trial-replaced.md), [showing the promise](showing-the-promise.md), and [full, or too slow?](full-or-too-slow.md)
 - [Every core of a host](every-core-of-a-host.md), [what a full site queues](what-a-full-site-queues.md), and [a limited wait](a-limited-wait.md)
-- [The real service again](hops-holdouts-and-parts.md), and [a coin for the twin](a-coin-for-the-twin.md)
+- [The real service again](hops-holdouts-and-parts.md), [a coin for the twin](a-coin-for-the-twin.md), and [one call for a connection](one-call-for-a-connection.md)
+- [A review of the tests that 0.6 changed](changed-tests-of-0.6.md)
 - [The main job at full size, in three zones](full-size-in-three-zones.md)
 - [Learning what a call costs](learning-costs.md), [waiting and idle hosts](waiting-and-idle-hosts.md), and [why a timeout still wins on a real service](a-short-cutoff.md)
 - [Does stolen time follow work?](does-stolen-time-follow-work.md), and [only a coin convicts](only-a-coin-convicts.md)
