@@ -138,4 +138,17 @@ So two things were added:
 - When a baseline call ended on a full host, the next was still unread. The gate gave the core to a job, told its dispatcher, and took both back a slice later. It now polls first, and polls at every slice. In the table of variants, each alone had the lowest median of untouched requests: 1.01, against 1.02 to 1.06.
 - While offers and moves rest, the gate keeps a core free, as 0.5 does. A job's offer that goes to a neighbor starts such a rest too.
 
-**They have not been measured together.**
+**They did not mend it.** These pairs are of 66297778, which also has the trial in place of the old guards, so no change is measured alone. The seeds were new again, and 0.5 did not run beside them. No request failed.
+
+| Seed | Latency | Harvest, latency ignored | Median | p99, whole and worst window | Untouched median | Stolen |
+|---|---|---|---|---|---|---|
+| 8211 | **inconclusive** | 0.547 | 1.25 | 1.06, **1.13** | 1.05 | 16 s |
+| 8212 | **inconclusive** | 0.563 | 1.27 | 1.05, 1.09 | 1.03 | 2 s |
+| 8213 | **broken** | 0.523 | 1.26 | 1.07, **1.16** | 1.07 | 16 s |
+| `wide-neighbor`, 8204 | **broken** | 0.302 | 1.18 | 1.14, **1.30** | 1.06 | 1 s |
+
+So the target is not met. Where time was stolen, serving hosts delivered a third less, which fits gates that kept a core free for much of the run, and p99 was no better for it.
+The slow requests are large ones, which computed for 17 ms and lay unread for 11. The same requests took 23 to 25 ms in the control, against a limit of 27, so a few milliseconds put them over.
+
+Before that day's changes to the dispatcher, the quiet halves of section 1 had a p99 of 1.01 to 1.02 and a median of 1.18 to 1.19, with no core kept free. Most had the bug of section 2, and so ran less on reserved hosts.
+The next step is to run one quiet seed with each of the two alone: this gate with the earlier dispatcher, and this dispatcher with `size.wary` always in force.
