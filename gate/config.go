@@ -128,5 +128,6 @@ func (c *Config) host(seed uint64, procs int, quota float64) sched.Config {
 		return sched.Config{Cores: 1, KeepFree: 1, Seed: seed}
 	}
 	cores := cmp.Or(c.Cores, int(min(float64(procs), quota)))
+	// Keeping none free harvests a fifth more on four cores, but leaves p99 no room: journal/every-core-of-a-host.md.
 	return sched.Config{Cores: cores, KeepFree: min(cores-1, 1), Seed: seed}
 }

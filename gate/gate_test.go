@@ -146,11 +146,11 @@ func TestExtraWorkStandsStillWhileBaselineRuns(t *testing.T) {
 }
 
 func TestExtraWorkGivesWayToTheCallThatWouldTakeTheFreeCore(t *testing.T) {
-	expectPauseAfter(t, 2, cpus{given: 4, alone: 4, cores: 64})
+	expectPauseAfter(t, 2, cpus{given: 4, alone: 4})
 }
 
-func TestExtraWorkWithNoQuotaGivesWayToTheCallThatWouldTakeTheLastCore(t *testing.T) {
-	expectPauseAfter(t, 3, cpus{given: math.Inf(1), alone: math.Inf(1), cores: 4})
+func TestExtraWorkLeavesACoreFreeWithNoQuotaToo(t *testing.T) {
+	expectPauseAfter(t, 2, cpus{given: math.Inf(1), alone: math.Inf(1)})
 }
 
 // expectPauseAfter has a job on four cores run beside so many baseline calls, and give way to the next.
@@ -162,7 +162,6 @@ func expectPauseAfter(t *testing.T, calls int, has cpus) {
 		<-preempted
 		return Yield(ctx)
 	})
-	spreading.Store(nil) // On a busy machine it would rest.
 	g.resize(4, has)
 	c := connect(t, g)
 	c.start(1)

@@ -32,7 +32,7 @@ func besideNeighborOn(t *testing.T, cores int, turn func(), job func(context.Con
 		}
 		return job(ctx)
 	})
-	g.resize(cores, cpus{given: float64(cores), alone: float64(cores), cores: cores})
+	g.resize(cores, cpus{given: float64(cores), alone: float64(cores)})
 	runtime.GOMAXPROCS(4) // The gate still takes there to be fewer, and the neighbor need not wait for a P.
 	pinned := make(chan error)
 	go func() {

@@ -21,17 +21,9 @@ type cpus struct {
 	given, alone float64
 	// borrowed is set if they may be a neighbor's too, since the process was given none, or perhaps fewer.
 	borrowed bool
-	// cores is how many it may run on if its threads can move among them, and otherwise 0.
-	cores int
 }
 
-func ownCPUs() cpus {
-	has := cpusIn(os.DirFS("/"), os.Getenv("KUBERNETES_SERVICE_HOST") != "")
-	if s := spreading.Load(); s != nil {
-		has.cores = len(s.cores)
-	}
-	return has
-}
+func ownCPUs() cpus { return cpusIn(os.DirFS("/"), os.Getenv("KUBERNETES_SERVICE_HOST") != "") }
 
 func cpusIn(root fs.FS, inKubernetes bool) cpus {
 	given, quota := cpusGiven(root, inKubernetes), owncpu.Quota(root)
@@ -77,20 +69,14 @@ func (g *Gate) resize(procs int, has cpus) {
 	}
 }
 
-// size is a host's cores beside baseline, the same while spreading rests, and as a replica that serves none.
+// size is a host's cores beside baseline, and as a replica that serves none.
 type size struct {
-	cpus                cpus
-	beside, wary, alone sched.Config
+	cpus          cpus
+	beside, alone sched.Config
 }
 
 func (c *Config) size(procs int, has cpus) size {
-	beside := c.host(0, procs, has.given)
-	s := size{has, beside, beside, c.host(0, procs, has.alone)}
-	// A process that has been given all its cores has no quota to use up, and can see that no two of its threads share one.
-	if c.Slots == 0 && has.cores > 0 && has.given >= float64(has.cores) {
-		s.beside.KeepFree, s.alone.KeepFree = 0, 0
-	}
-	return s
+	return size{has, c.host(0, procs, has.given), c.host(0, procs, has.alone)}
 }
 
 // fitLocked gives the scheduler the size that applies now.
@@ -98,8 +84,6 @@ func (g *Gate) fitLocked(now mono.Time) {
 	want := &g.size.beside
 	if g.opportunistic && !g.sched.ServesBaseline() && g.load.InFlight() == 0 {
 		want = &g.size.alone
-	} else if spreading.Load().resting(now) {
-		want = &g.size.wary
 	}
 	if want.Cores != g.sched.Cores() || want.Cores-want.KeepFree != g.sched.Shared() {
 		g.sched.Resize(now, want.Cores, want.KeepFree)

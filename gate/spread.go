@@ -54,7 +54,7 @@ func newSpreader(t threads, numbers []int) *spreader {
 }
 
 func (s *spreader) resting(now mono.Time) bool {
-	return s != nil && now < mono.Time(s.restUntil.Load())
+	return now < mono.Time(s.restUntil.Load())
 }
 
 // sit is called between slices. It reports false if it has left the matter to the kernel.

@@ -127,44 +127,31 @@ func TestAMoveThatIsSlowOrFailsLeavesTheMatterToTheKernelForAWhile(t *testing.T)
 	}
 }
 
-func TestOnlyAProcessThatHasItsCoresToItselfKeepsNoneFree(t *testing.T) {
+func TestAHostOfSeveralCoresKeepsOneFree(t *testing.T) {
 	none := math.Inf(1)
 	for _, c := range []struct {
 		what     string
 		cfg      Config
 		given    float64
-		cores    int
 		keepFree int
 	}{
-		{"no quota", Config{}, none, 4, 0},
-		{"a quota, and as many cores of its own", Config{}, 4, 4, 0},
-		{"a quota on a larger machine", Config{}, 4, 64, 1},
-		{"threads that cannot move themselves", Config{}, none, 0, 1},
-		{"slots", Config{Slots: 4, KeepFree: 2}, none, 4, 2},
+		{"no quota", Config{}, none, 1},
+		{"a quota", Config{}, 4, 1},
+		{"slots", Config{Slots: 4, KeepFree: 2}, none, 2},
 	} {
-		host := c.cfg.size(4, cpus{given: c.given, alone: c.given, cores: c.cores}).beside
+		host := c.cfg.size(4, cpus{given: c.given, alone: c.given}).beside
 		if host.Cores != 4 || host.KeepFree != c.keepFree {
 			t.Errorf("%s: %d of %d are kept free", c.what, host.KeepFree, host.Cores)
 		}
 	}
 }
 
-func TestAGateKeepsACoreFreeOnceAJobHasMetANeighbor(t *testing.T) {
-	g := leasedGateOf(t, 4, nil)
+func TestSpreadingRestsOnceAJobHasMetANeighbor(t *testing.T) {
 	k, s := threeCores()
-	spreading.Store(s)
-	defer spreading.Store(nil)
-	g.resize(4, cpus{given: 4, alone: 4, cores: 4})
-	sharedAt := func(now mono.Time) (cores int) {
-		g.mu.Lock()
-		defer g.mu.Unlock()
-		g.fitLocked(now)
-		return g.sched.Shared()
-	}
-	k.at, k.waiting = mono.Now(), func() { k.at = k.at.Add(3 * time.Millisecond) }
-	before := sharedAt(k.at)
+	k.waiting = func() { k.at = k.at.Add(3 * time.Millisecond) }
+	before := s.resting(k.at)
 	s.sit(k.at, true)
-	if during, after := sharedAt(k.at), sharedAt(k.at.Add(time.Second)); before != 4 || during != 3 || after != 4 {
-		t.Errorf("extra work may use %d cores, then %d, and a second later %d", before, during, after)
+	if during, after := s.resting(k.at), s.resting(k.at.Add(time.Second)); before || !during || after {
+		t.Errorf("it rests before: %t, then: %t, and a second later: %t", before, during, after)
 	}
 }

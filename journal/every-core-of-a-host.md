@@ -1,5 +1,7 @@
 # Using every core of a wide host
 
+A gate still keeps one core free: [section 6](#6-a-core-is-kept-free-again) undid that part. The rest was kept.
+
 ## The problem
 
 `many-cores` harvested 0.42. The gate kept one core of four free, which is most of a shard's spare time, and the replica delivered 2.3 to 2.5 of its 4 cores.
@@ -151,4 +153,30 @@ So the target is not met. Where time was stolen, serving hosts delivered a third
 The slow requests are large ones, which computed for 17 ms and lay unread for 11. The same requests took 23 to 25 ms in the control, against a limit of 27, so a few milliseconds put them over.
 
 Before that day's changes to the dispatcher, the quiet halves of section 1 had a p99 of 1.01 to 1.02 and a median of 1.18 to 1.19, with no core kept free. Most had the bug of section 2, and so ran less on reserved hosts.
-The next step is to run one quiet seed with each of the two alone: this gate with the earlier dispatcher, and this dispatcher with `size.wary` always in force.
+This gate has not been run with the earlier dispatcher.
+
+## 6. A core is kept free again
+
+Nobody had measured the free core alone. So 66297778 ran alternately with itself less the three lines that set `KeepFree` to 0, on new seeds. No request failed in any half.
+
+```sh
+ebb lab run scenarios/practice/many-cores.yaml --duration 44 --seed 8221 --pairs 1 --no-more-pairs --out DIR
+```
+
+| Kept free | Seed | Latency | Harvest, latency ignored | Median | p99, whole and worst window | Cores delivered: serving hosts, replica | Stolen |
+|---|---|---|---|---|---|---|---|
+| None | 8221 | **inconclusive** | 0.132 | 1.09 | 1.042, **1.119** | 0.24, 0.84 | 15 s |
+| One | 8221 | held | 0.480 | 1.17 | 1.027, 1.067 | 0.29, 3.04 | 1.2 s |
+| None | 8222 | held | 0.571 | 1.25 | 1.048, 1.086 | 2.13, 2.98 | 0.3 s |
+| One | 8222 | held | 0.474 | 1.16 | 1.017, 1.056 | 0.35, 2.98 | 0.3 s |
+| None | 8223 | **inconclusive** | 0.562 | 1.25 | 1.045, **1.102** | 2.06, 2.90 | 0.3 s |
+| One | 8223 | **inconclusive**: 61% of windows were void | 0.143 | 1.04 | 0.984, 1.085 | 0.06, 0.87 | 76 s |
+
+**We keep a core free, and give up 0.09 of harvest.** In the quiet pairs it halves the rise in p99, from 4.5 to 4.8% to 1.7 to 2.7%, and brings the median under its target of 1.20.
+With none kept free, latency held in one of this build's six pairs, was unsettled in four, one of them on a quiet machine, and broke in one. Its best window of the six was worse than either quiet pair with a free core.
+In the unsettled quiet window, slow calls again lay unread for 10 ms.
+
+The evidence is thin. Only seed 8222 was quiet on both sides, and no quiet run broke on either. The two pairs that lost most time harvested little on either side, and we did not trace why.
+`wide-neighbor` was not run. A free core may well not cure it, since 0.5 kept one and was at 1.12 there.
+
+The simulator keeps a core free too. The other design is [a patch](../bench/patches/no-core-kept-free.patch). It needs a way to read a full host's calls sooner before it is worth another try.

@@ -47,15 +47,15 @@ func startGate(h *host) *gate {
 	g := &gate{host: h, reported: h.now, id: h.rand.Uint64() | 1, meter: meter.NewGate(), jobs: map[sched.Key]*job{}}
 	cfg := sched.Config{
 		ID: g.id, Pool: pools[h.spec.Pool], Shard: g.shard(),
-		Cores: h.cores.count, Seed: h.rand.Uint64(),
+		Cores: h.cores.count, KeepFree: min(h.cores.count-1, 1), Seed: h.rand.Uint64(),
 	}
 	if s := h.cell.fleet.Scenario; s.Service.Batch != nil && h.spec.Pool == scenario.Opportunistic {
-		cfg.Cores, cfg.Unsliced = feed.Backends(s).Batch.Slots(h.cores.count), true
+		cfg.Cores, cfg.KeepFree, cfg.Unsliced = feed.Backends(s).Batch.Slots(h.cores.count), 0, true
 		g.batcher = newBatcher(g, *s.Service.Batch)
 	}
 	if h.cell.fleet.IsUnmodified(h.spec.Index) {
 		g.twin = newTwin(g)
-		cfg.Unsliced, cfg.Sight = true, g.twin.sight
+		cfg.KeepFree, cfg.Unsliced, cfg.Sight = 0, true, g.twin.sight
 	}
 	g.sched = sched.New(h.now, cfg, g, g.meter)
 	g.due = h.newAlarm(func() {
