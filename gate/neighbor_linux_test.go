@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/lanternfeed/ebb/internal/base/mono"
 )
 
 // besideNeighbor starts one job on a one-core gate. A thread on the same core calls turn until the test ends.
@@ -78,6 +80,9 @@ func expectBackOff(t *testing.T, cores int) {
 		}
 		return err
 	})
+	if cores > 1 { // A job has the last P only until it is paused, unless no core is kept free.
+		g.step(func(now mono.Time) { g.size.beside.KeepFree = 0; g.fitLocked(now) })
+	}
 	for range cores - 1 {
 		defer g.Baseline().End()
 	}
