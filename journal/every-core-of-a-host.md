@@ -179,4 +179,6 @@ In the unsettled quiet window, slow calls again lay unread for 10 ms.
 The evidence is thin. Only seed 8222 was quiet on both sides, and no quiet run broke on either. The two pairs that lost most time harvested little on either side, and we did not trace why.
 `wide-neighbor` was not run. A free core may well not cure it, since 0.5 kept one and was at 1.12 there.
 
-The simulator keeps a core free too. The other design is [a patch](../bench/patches/no-core-kept-free.patch). It needs a way to read a full host's calls sooner before it is worth another try.
+The simulator keeps a core free too. One simulated result is worse: `crowded-relays` on hosts of 8 cores, an open bug, breaks on seed 4 either way, but its worst window has 20.9% over the limit (at 68 s) against 4.3% (at 3 s). We did not trace that.
+
+The other design is [a patch](../bench/patches/no-core-kept-free.patch). It needs a way to read a full host's calls sooner before it is worth another try.
