@@ -39,7 +39,7 @@ So for 10 s after hosts lose over 1% of their time, probes leave all slowdowns t
 Each was found by reading or by an old test, and has a test now.
 
 - A plan that won no request had no level, so it counted as cut and **was never explored**. A dark plan beside a live one, and a second choice, stayed at an eighth for good. A plan in shadow was throttled.
-- A plan that stopped winning during its start kept a low level, and so was not explored for five minutes. The conformance suite found that, when one client never saw a plan end as late. The schedule now marks a plan that is idle and under no verdict.
+- A plan that stopped winning during its start kept a low level, and so was not explored for five minutes. The conformance suite found that, when one client never saw a plan end as late. The schedule now marks a plan that has been idle for 10 s and is under no verdict. The first try was 3 s, which also marked plans during a cut from the controllers. A kept schedule then had 1.03% over the limit as its cut healed, and the advised gain of a first replica was 27% off, so the longer time was chosen after seeing those.
 - A plan whose attempts all failed grew to its whole level, having shown nothing.
 - **Harm that came exactly 250 ms after its work was never convicted**, though it was 60%. The trial stayed in turns of one slice for two minutes. The model now has that shape, which sends it to longer turns.
 - Slices are read late, so those of a version that had been replaced would have undone a rollback. A trial is now told which version to follow.

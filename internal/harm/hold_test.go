@@ -123,11 +123,11 @@ func TestAPlanThatStopsWinningDuringItsStartIsExplored(t *testing.T) {
 	if b.run(1, func(float64) (float64, float64) { return 0, 0 }); explored() > 0 {
 		t.Error("it is explored beside the share that its start allows")
 	}
-	for range 10 * harmtest.PerSecond {
+	for range 15 * harmtest.PerSecond {
 		b.Observe(harm.Reading{Slice: b.slice, Endpoints: []harm.Endpoint{{Name: "feed", Times: harm.Times{{Seconds: 0.02, Count: 240}}, Sizes: 240}}}, b.slice+3)
 		b.slice++
 	}
 	if share := explored(); share < 0.5 {
-		t.Errorf("after 10 s with no request, it is explored in %.2f of the slices", share)
+		t.Errorf("after 15 s with no request, it is explored in %.2f of the slices", share)
 	}
 }

@@ -26,7 +26,8 @@ const (
 	// Hypotheses with less chance than this are left out of a suspicion.
 	negligible = 1e-6
 	// A plan that has won no request for idleAfter may be explored before it has its whole level.
-	idleAfter = 3 * second
+	// That outlasts a failover or a short cut, after which work should come back gradually.
+	idleAfter = 10 * second
 	// What has not been heard of for forgetAfter is dropped, unless it is a plan under a cut.
 	forgetAfter = 300 * second
 )
