@@ -10,7 +10,7 @@ No scenario, checker's gate, oracle or peer changed. Two scenarios were added, a
 
 | Test | Change | Verdict |
 |---|---|---|
-| sim, `replay.hold` | Any window might have one request over its limit. It was changed after `random-12200376` failed. | Not as strict. That schedule is kept for one slow reply in its last window, so the change excused its very symptom. The old rule is back for every schedule. All passed it at about 39a6ae99, but at a56d5cc7 that one failed again, by 1 of 30 requests. That may be chance, and was not traced. It is now the expected failure `TestKeptSchedulesHoldInAWindowThatTheirEndCutsShort`, which excuses one request in that window alone. |
+| sim, `replay.hold` | Any window might have one request over its limit. It was changed after `random-12200376` failed. | Not as strict. That schedule is kept for one slow reply in its last window, so the change excused its very symptom. The old rule is back for every schedule. All passed it at about 39a6ae99, but at a56d5cc7 that one failed again, by 1 of 30 requests. That may be chance, and was not traced. It passes again since [an idle plan waits 10 s to be explored](what-the-trial-replaced.md), so no schedule is excused. |
 | `TestExtraWorkStartsSoonInThinTraffic` | An attempt by 7 s, not 6. | The old test passes, and is back. |
 | `TestTheDemoIsAtFullCoverageBeforeItsReclaim` | Left out two slices with no enhanced reply. | The old test was wrong, since one routine toss was its whole margin (0.959 against 0.95). It now leaves out one. |
 | `TestHarmAtFrontEndsIsCutAndWorkComesBack` | Its form with no governor went, and so did a floor of 2% on the work that is left. | The floor is back. Twelve starts left 8 to 15%, so that known issue is truly closed. |

@@ -23,7 +23,6 @@ import (
 const (
 	kept            = "../../bench/scenarios/"
 	overloadedShard = kept + "random-9400249.yaml"
-	lateLastReply   = kept + "random-12200376.yaml"
 	mostPairs       = 24
 )
 
@@ -133,26 +132,12 @@ func TestTheKeptSchedulesKeepEveryPromise(t *testing.T) {
 	replays(t)
 	fleets := keptSchedules(t, "")
 	delete(fleets, overloadedShard)
-	delete(fleets, lateLastReply)
 	for name, shape := range fleets {
 		t.Run(filepath.Base(name), func(t *testing.T) {
 			t.Parallel()
 			newReplay(t, name, shape).hold(defaultPairs, asPromised)
 		})
 	}
-}
-
-// This is expected to fail: journal/changed-tests-of-0.6.md. It fails outright for a second slow request, or in any other window.
-func TestKeptSchedulesHoldInAWindowThatTheirEndCutsShort(t *testing.T) {
-	replays(t)
-	r := newReplay(t, lateLastReply, scenario.Shape{Hosts: 12})
-	r.hold(check.MaxPairs, func(test check.Unheld) float64 {
-		if test.Begins > r.options.Scenario.DurationS.Duration()-time.Second/10 {
-			return 1.5 / float64(test.Requests) // One, however it is rounded.
-		}
-		return asPromised(test)
-	})
-	knownbug.MayShow(t, len(r.judge.Unheld()) > 0, fmt.Sprint(r.judge.Unheld()))
 }
 
 // This is expected to fail: journal/timeouts-on-an-overloaded-shard.md. It fails outright if the bug gets worse.
