@@ -83,3 +83,14 @@ In its warm-up, 0.6 lost 0.294 to `request_low_value`, 0.230 to `idle_replicas`,
 ## Not done
 
 The machine was free for 29 minutes, and the six pairs of `mass-reclaim` took 22. So there are no timed runs of `steady`, and the outside cases of harm to baseline were not run. Only summaries were kept, so 0.5's four failures were not traced.
+
+## `steady`, with the trial and the new admission
+
+A model ran 0.5 and 5a46fff3 in turn on a quiet 32-core VM, with `ebb lab run steady --seed SEED --pairs 1 --no-more-pairs --duration 65`. That is 10 s shorter than the scenario. **There is no gain.** The medians are 0.659 and 0.653, and one run is just under the target of 0.65. No request failed.
+
+| Seed | Harvest: 0.5, now | Worst window | Median | Latency |
+|---|---|---|---|---|
+| 941000, a warm-up of 36 s | 0.608, 0.643 | **1.17**, 1.04 | 1.13, 1.09 | 0.5 broke it, with 7.6 s stolen |
+| 941001 | 0.665, 0.656 | 1.04, 0.99 | 1.11, 1.08 | Both held |
+| 941002 | 0.651, 0.653 | 1.02, 1.05 | 1.12, 1.12 | Both held |
+| 941003 | 0.659, **0.649** | 1.02, 1.01 | 1.12, 1.12 | Both held |
