@@ -55,3 +55,5 @@ Each old assertion is now an expected failure, with a row in the known issues.
 |---|---|
 | Clients ignore the leader's schedule. | Seven of the eight changed tests in policy and services that were tried. `TestBurstsThatOutbidTheLullDoNotPassTheSafeStart` passed, so it does not test the trial's start. |
 | A successor does not restore a plan's level. | `TestAVerdictOutlastsAFailoverAndAMove` and `TestEveryFieldOfAPlansBelongingsIsCarried`, both that were tried. |
+
+After this review, `TestHarmThatReachesTheEndOfASliceIsNotMissed` failed in CI. It took a promise with no interval yet for one whose upper end was 0, and by the coin's chance 7 runs of 24 have none at 2 minutes. It now waits for the first interval and judges that as before, and still fails at any "kept". All 24 pass. No second model checked that change.

@@ -132,11 +132,18 @@ func TestHarmThatReachesTheEndOfASliceIsNotMissed(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		p := startPromised(t, "", 400, 5*time.Millisecond, time.Hour)
 		time.Sleep(2 * time.Minute)
-		status, err := p.op.Status(t.Context())
-		fatalOnError(t)(nil, err)
-		t.Log(statusview.New(status))
-		if found := status.Policy.Endpoints[0].Promise; found.Standing == pb.PromiseStanding_PROMISE_STANDING_KEPT || found.P99.GetHigh() < 2 {
-			t.Errorf("slow baselines take twice as long, and the promise is %v", found)
+		// By the coin's chance there may be no interval yet, which claims nothing. The bubble's limit ends the wait for one.
+		for began := time.Now(); ; time.Sleep(2 * time.Second) {
+			status, err := p.op.Status(t.Context())
+			fatalOnError(t)(nil, err)
+			found := status.Policy.Endpoints[0].Promise
+			if found.Standing == pb.PromiseStanding_PROMISE_STANDING_KEPT || found.P99 != nil && found.P99.High < 2 {
+				t.Fatalf("slow baselines take twice as long, and the promise is %v", found)
+			}
+			if found.P99 != nil {
+				t.Log("after", time.Since(began), "more:", found)
+				return
+			}
 		}
 	})
 }
