@@ -107,7 +107,7 @@ func TestThePromiseIsNotYetKnownAndThenKept(t *testing.T) {
 	slowtest.Sweep(t)
 	bubble.Test(t, func(t *testing.T) {
 		p := startPromised(t, "", 100, 20*time.Millisecond, 0)
-		p.await(notYetKnown, "[home not yet known - -")
+		p.await(notYetKnown, "[home not yet known - ") // One early toss may already have given the median.
 		if found := p.await(pb.PromiseStanding_PROMISE_STANDING_KEPT, "[home kept 1.0"); math.Abs(found.Median.Estimate-2) > 0.1 {
 			t.Errorf("most replies are held for twice baseline's time, and the median's ratio is %v", found.Median)
 		}
