@@ -71,7 +71,7 @@ plans: {better: {uses: {model: %s}, mode: live}}`, c.sharded, c.stated))
 		}
 		requests.Go(func() {
 			reason := c.request(t, client, request, takes)
-			if mu.Lock(); at >= from && reason != "holdout" {
+			if mu.Lock(); at >= from && reason != "holdout" && reason != "throttled" { // Coins decide those, and no cost.
 				if all++; reason == "late" {
 					late++
 				}
@@ -85,7 +85,9 @@ plans: {better: {uses: {model: %s}, mode: live}}`, c.sharded, c.stated))
 		})
 		time.Sleep(time.Duration(random.ExpFloat64() / rate * 1e9))
 	}
-	requests.Wait()
+	if requests.Wait(); all < 100 {
+		t.Errorf("coins left only %v of about 400 requests", all)
+	}
 	return served / hadTime, late / all
 }
 

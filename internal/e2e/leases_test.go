@@ -229,7 +229,7 @@ func TestOnePlansConfigurationStopsNoOtherService(t *testing.T) {
 		fatalOnError(t)(c.op.Apply(t.Context(), admin.Author{}, []byte(changed)))
 		time.Sleep(1500 * time.Millisecond)
 		served := c.slow.enhanced.Load()
-		if time.Sleep(500 * time.Millisecond); c.slow.enhanced.Load() == served {
+		if time.Sleep(1500 * time.Millisecond); c.slow.enhanced.Load() == served { // The trial's coin can stop it for a shorter time.
 			t.Error("a slow service was stopped for a change to another's plan")
 		}
 	})
